@@ -47,7 +47,6 @@ OPEN_BUGS = {
     "replicas/promise_leader_that_returns_after_being_declared_dead_fills_parted": "parted/ has",
     "replicas/stop_returning_edge_rolls_back_one_of_back_to_back_transactions": "got CONFLICT",
     "recovery/stop_update_on_an_old_store_does_not_resume_with_the_newest": "is ahead of it",
-    "rollouts/wrong_withdrawal_of_a_stage_of_0_4_0_gives_used_ids_again": "invoice got 2",
     "store/stop_damaged_fresh_file_stops_all_iceberg_loads": "the load was refused: 503",
     "store/stop_iceberg_refuses_a_kept_snapshot_until_the_reseed": "the load was refused: 503",
     "store/stop_shorter_retention_cannot_free_a_store_that_takes_no_put": "the bucket still has",

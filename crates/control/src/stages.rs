@@ -21,7 +21,7 @@ use tidewater_model::updates::Since;
 use tidewater_model::versions::{Revision, StoredVersion};
 use tidewater_model::{AppId, Code, DbId, Result, Timestamp, Version};
 use tidewater_schema::{
-    App as Versions, PAUSED_WITHDRAWALS, WITHDRAWALS_IN_TURN, not_rolled_out, withdraw,
+    App as Versions, PAUSED_WITHDRAWALS, WITHDRAWALS_IN_TURN, check_may_be_staged, not_rolled_out,
 };
 use tidewater_threads::workers::{self, Priority};
 
@@ -152,8 +152,7 @@ impl Control {
         let last = newest(&made).clone();
         let stage = Some(self.stage(&last.app_name, app, wanted).await?);
         let (tried, changed_at) = (made.clone(), last.published_at);
-        if let Err(why) =
-            workers::run(Priority::Client, move || withdraw(&tried, changed_at, &[])).await
+        if let Err(why) = workers::run(Priority::Client, move || check_may_be_staged(&tried)).await
         {
             return Err(Code::BadRequest.error(format!(
                 "version {} can't be staged, since it couldn't be withdrawn: {why}. Publish that \

@@ -4,7 +4,7 @@ use crate::effects::Effects;
 use crate::flaws::Flaws;
 use crate::following::has_other_formulas;
 use crate::keys::ForeignKey;
-use crate::lens::Lens;
+use crate::lens::{LastTriggers, Lens};
 use crate::plan::{KEYED, Plan};
 use crate::series::Series;
 use crate::storage::Storage;
@@ -51,6 +51,8 @@ struct Versions {
     effects: Mutex<BTreeMap<Version, Arc<Effects>>>,
     /// The foreign keys that each version is the last to have.
     last_keys: Mutex<LastKeys>,
+    /// The triggers that each version drops along with a table or column.
+    last_triggers: Mutex<LastTriggers>,
     /// The answers of [`App::up_to`] and [`App::held_at`].
     shortened: Mutex<BTreeMap<(Version, Option<Terms>), App>>,
     /// Set if a version that it leaves out has changed them.
@@ -81,6 +83,7 @@ impl Clone for Versions {
             lenses: Mutex::new(self.lenses.lock().clone()),
             flaws: self.flaws.clone(),
             last_keys: Mutex::new(self.last_keys.lock().clone()),
+            last_triggers: Mutex::new(self.last_triggers.lock().clone()),
             shortened: Mutex::new(self.shortened.lock().clone()),
             later_terms: self.later_terms,
             ..Self::default()
@@ -111,6 +114,7 @@ impl Versions {
         self.shortened.get_mut().clear();
         self.lenses.get_mut().retain(|(_, client), _| *client >= next.oldest_live);
         self.last_keys.get_mut().retain(|version, _| *version >= next.oldest_live);
+        self.last_triggers.get_mut().retain(|version, _| *version > next.oldest_live);
         self.series.add(next, decoded);
     }
 
@@ -390,6 +394,10 @@ impl App {
 
     pub(crate) fn known_last_keys(&self) -> MutexGuard<'_, LastKeys> {
         self.0.last_keys.lock()
+    }
+
+    pub(crate) fn known_last_triggers(&self) -> MutexGuard<'_, LastTriggers> {
+        self.0.last_triggers.lock()
     }
 
     pub(crate) fn flaws(&self) -> &Flaws {

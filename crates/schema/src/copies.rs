@@ -1,13 +1,13 @@
-//! Tells where a migration copies values to, and whether triggers keep such a copy up.
+//! Tells where a migration copies values to, by the names in its text.
 
 use crate::sql::insert::Insert;
-use crate::sql::{Tokens, mentions, target};
-use tidewater_model::schema::{Column, ObjectKind, Schema, Table};
+use crate::sql::{Tokens, mentions};
+use tidewater_model::schema::{Column, Table};
 
 /// A table, or one of its columns, by name.
 pub type Named = (String, Option<String>);
 
-pub enum Filled {
+enum Filled {
     Table(String),
     Columns(Vec<String>),
 }
@@ -15,7 +15,7 @@ pub enum Filled {
 impl Filled {
     /// What a statement fills from anything with one of these names. An `UPDATE` counts only if it is
     /// of the table `updated`.
-    pub fn by(sql: &str, names: &[&str], updated: Option<&str>) -> Option<Self> {
+    fn by(sql: &str, names: &[&str], updated: Option<&str>) -> Option<Self> {
         let tokens = Tokens::new(sql);
         let is_read = |from: usize| {
             names.iter().any(|name| (from..tokens.all().end).any(|at| tokens.names(at, name)))
@@ -86,17 +86,4 @@ pub fn follow_file(holders: &mut Vec<Named>, sql: &str) {
 
 pub fn named<'a>(table: &'a Table, name: &str) -> Option<&'a Column> {
     table.columns.iter().find(|column| column.name.eq_ignore_ascii_case(name))
-}
-
-/// Whether for each kind of write, a trigger on the old table names the heir.
-pub fn is_followed(newest: &Schema, old: Option<&Table>, writes: &[&str], heir: &str) -> bool {
-    let Some(old) = old else { return false };
-    let passes_on = |sql: &str, write: &str| {
-        let tokens = Tokens::new(sql);
-        target(sql).eq_ignore_ascii_case(&old.name)
-            && tokens.until(0, |at| tokens.is(at, "ON")).any(|at| tokens.is(at, write))
-            && mentions(sql, heir)
-    };
-    let triggers = || newest.objects.iter().filter(|it| it.kind == ObjectKind::Trigger);
-    writes.iter().all(|write| triggers().any(|it| passes_on(&it.sql, write)))
 }

@@ -8,6 +8,7 @@ mod app;
 mod aside;
 mod copies;
 mod counter_names;
+mod departures;
 mod describe;
 mod earlier;
 mod effects;
@@ -48,7 +49,10 @@ pub use moves::Move;
 pub use names::HIDDEN;
 pub use own::own_views_for;
 pub use plan::published_under;
-pub use publish::{Compiled, Migration, Mistake, Sample, compile, publish, same_text, withdraw};
+pub use publish::{
+    Compiled, Migration, Mistake, Sample, check_may_be_staged, compile, publish, same_text,
+    withdraw,
+};
 pub use report::{Outlook, outlooks};
 pub use retyping::{generating_clauses, hidden_columns, retyped_columns};
 pub use rollout::{PAUSED_WITHDRAWALS, not_rolled_out};

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_formats::{codec, stored::PLAN};
 use tidewater_model::schema::{AppVersion, Schema};
-use tidewater_model::updates::ClusterVersion;
+use tidewater_model::updates::{ClusterVersion, Since};
 use tidewater_model::{Code, ColumnId, Result, TableId};
 
 const MAGIC: &[u8] = PLAN.magic;
@@ -42,6 +42,9 @@ pub struct Plan {
     /// otherwise does so only from its own cluster version on, so that all nodes give the same rows.
     #[serde(default)]
     pub cluster_version: ClusterVersion,
+    /// The moved columns whose writes by older versions need not reach the copy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub abandoned: Option<Since<4, Vec<(TableId, ColumnId)>>>,
 }
 
 /// A point in a migration at which a database stops, and the schema at that point.
@@ -154,6 +157,10 @@ impl Plan {
     /// Costs less than all of the plan.
     pub fn storage_of(version: &AppVersion) -> Result<Storage> {
         Self::as_stored(version).map(|plan| plan.storage)
+    }
+
+    pub fn abandoned_by(version: &AppVersion) -> Result<Vec<(TableId, ColumnId)>> {
+        Ok(Self::as_stored(version)?.abandoned.map(Since::into_inner).unwrap_or_default())
     }
 
     fn as_stored(version: &AppVersion) -> Result<Self> {

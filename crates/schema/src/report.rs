@@ -1,12 +1,14 @@
 //! What each live version would see, and what could go wrong for it, once migrations are published.
 
 use crate::App;
+use crate::departures::{Departure, name_of};
 use crate::names::Names;
 use crate::plan::Plan;
 use crate::retyping;
 use crate::sql::definition::ClauseKind;
 use crate::storage::{Storage, StoredTable};
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, ObjectKind, Table};
 use tidewater_model::{Result, Version};
@@ -34,30 +36,29 @@ pub fn outlooks(app: &App, oldest: Version) -> Result<Vec<Outlook>> {
         outlook.retired = live.version < newest.oldest_live;
         if !outlook.retired {
             outlook.compare(&live, &Plan::storage_of(&live)?, newest, &storage);
-            outlook.risks.extend(stranding_copies(app, &live));
+            outlook.risks.extend(abandoned_writes(app, [&live, newest])?);
         }
         Ok(outlook)
     };
     app.between(oldest, app.newest()).map(outlook).collect()
 }
 
-/// For each of a version's tables that a later one copies and drops, in a way that is no rename.
-fn stranding_copies(app: &App, live: &AppVersion) -> Vec<String> {
-    let mut risks = Vec::new();
-    for [before, after] in app.steps(live.version, app.newest()) {
-        let dropped = before.schema.tables.iter().filter(|it| after.schema.table(it.id).is_none());
-        for (table, known) in dropped.filter_map(|it| Some((it, live.schema.table(it.id)?))) {
-            let mut holders = vec![(table.name.clone(), None)];
-            crate::copies::follow_file(&mut holders, &after.sql);
-            if let Some(copy) = holders.iter().find_map(|it| after.schema.table_named(&it.0)) {
-                risks.push(format!(
-                    "its writes to {} won't reach the copy in {}",
-                    known.name, copy.name
-                ));
-            }
-        }
+/// The tables and columns whose writes by a live version a later release has abandoned.
+fn abandoned_writes(app: &App, [live, newest]: [&AppVersion; 2]) -> Result<BTreeSet<String>> {
+    let mut abandoned = Vec::new();
+    let departures = app.departures([live, newest])?;
+    for version in
+        app.between(live.version.next(), newest.version).filter(|_| !departures.is_empty())
+    {
+        abandoned.extend(Plan::abandoned_by(&version)?);
     }
-    risks
+    let risk = |it: &Departure| {
+        let (from, heir) =
+            (name_of(&live.schema, it.from, it.with_table)?, *it.heirs.keys().next()?);
+        let to = name_of(&newest.schema, heir, heir.0 != it.from.0)?;
+        Some(format!("its writes to {from} won't reach the copy in {to}"))
+    };
+    Ok(departures.iter().filter(|it| abandoned.contains(&it.from)).filter_map(risk).collect())
 }
 
 impl Outlook {

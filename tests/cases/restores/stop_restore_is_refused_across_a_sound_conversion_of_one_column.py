@@ -46,7 +46,7 @@ with cluster() as c:
         c.rows(name, "INSERT INTO jobs VALUES (1, 'a', 1.5), (2, 'b', 2.25), (3, 'c', 7.75)")
         before: str = moment()
         for version, sql in enumerate([f"{ADD} {FILL}; {DROP}"] if IS_CONTROL else releases, 2):
-            c.publish(name, version, sql)
+            c.abandoning("PUT", f"apps/{name}/versions/{version}", {"sql": sql})
             c.rows(f"{name}/schema/{version}", "SELECT * FROM jobs")
         c.rows(name, "DELETE FROM jobs WHERE id = 2")
         done = c.cli("db", "restore", name, before)

@@ -56,7 +56,7 @@ def harmed(c: Cluster, name: str, releases: list[str]) -> str:
     c.rows(name, "INSERT INTO job VALUES ('p', 'Pump', '555 01'), ('v', 'Valve', '555 02')")
     before = moment()
     for version, sql in enumerate(releases[1:], 2):
-        c.publish(name, version, sql)
+        c.abandoning("PUT", f"apps/{name}/versions/{version}", {"sql": sql})
         c.rows(f"{name}/schema/{version}", "SELECT * FROM job")
     c.rows(name, "DELETE FROM job WHERE id = 'p'")
     return before

@@ -27,7 +27,8 @@ with cluster() as c:
             'CREATE TABLE "new_jobs"(id INTEGER NOT NULL PRIMARY KEY AUTOINCREMENT, cust INT REFERENCES cust(id), cost INT, state TEXT);'
             ' INSERT INTO "new_jobs"(id,cust,cost,state) SELECT id,cust,cost,state FROM "jobs" ;'
             ' DROP TABLE "jobs";'
-            ' ALTER TABLE "new_jobs" RENAME TO "jobs";'
+            ' ALTER TABLE "new_jobs" RENAME TO "jobs";',
+            abandon_writes=["jobs.legacy"],
         )
         assert shop.upgrades("acme")
     done = c.cli("db", "restore", "acme", "--undo-upgrade", 2)

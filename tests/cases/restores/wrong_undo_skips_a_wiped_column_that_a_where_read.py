@@ -13,7 +13,8 @@ WIPE: str = "ALTER TABLE jobs DROP state; ALTER TABLE jobs ADD state TEXT;"
 with cluster() as c:
     shop = Shop(c, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, cost INT, state TEXT);", "acme")
     shop.write("acme", "INSERT INTO jobs VALUES (1, 50, 'open')")
-    shop.publish(WIPE if IS_CONTROL else f"UPDATE jobs SET cost = 0 WHERE state = 'void'; {WIPE}")
+    release = WIPE if IS_CONTROL else f"UPDATE jobs SET cost = 0 WHERE state = 'void'; {WIPE}"
+    shop.publish(release, abandon_writes=["jobs.state"])
     assert shop.upgrades("acme")
     done = c.cli("db", "restore", "acme", "--undo-upgrade", 2)
     rows: Rows = c.rows("acme", "SELECT state FROM jobs")

@@ -18,7 +18,7 @@ with cluster() as c:
     shop = Shop(c, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, title TEXT);", "acme")
     shop.write("acme", "INSERT INTO jobs VALUES (5, 'pump')")
     try:
-        shop.publish(ARCHIVE)
+        shop.publish(ARCHIVE, abandon_writes=["jobs"])
     except Failure as failure:
         finish(False, f"the release was refused with {failure}")
     rows = c.rows("acme/schema/2", "SELECT * FROM archive")

@@ -12,7 +12,7 @@ tables and columns that it writes".
 Cause: `keep_actions` in crates/schema/src/publish/former_keys.rs keeps the cascade for every client, but
 crates/schema/src/lens/former_rules.rs gives the table's triggers only to older ones.
 
-With --control a version 1 client deletes the job.
+Refusing the release passes too. With --control a version 1 client deletes the job.
 """
 
 from harness import Failure, cluster, finish
@@ -37,7 +37,7 @@ with cluster() as c:
     shop = Shop(c, SCHEMA, "acme")
     shop.write("acme", "INSERT INTO jobs VALUES (1), (2)")
     shop.write("acme", "INSERT INTO notes(job, body) VALUES (1, 'pump'), (2, 'valve')")
-    shop.publish("DROP TABLE notes", ["acme"])
+    shop.publish_or_pass("DROP TABLE notes", ["acme"])
     shop.write(f"acme/schema/{1 if IS_CONTROL else 2}", "DELETE FROM jobs WHERE id = 2")
     ghosts = c.rows("acme/schema/1", "SELECT body FROM search('valve')")
     inserts = [add_note("acme/schema/1"), add_note("acme/schema/1")]

@@ -6,7 +6,7 @@ Promise: V1 and V7, as in `stop_old_clients_inserts_fail_after_a_cascade_skips_t
 
 Cause: only older clients have the table's triggers. A fix that picks the triggers which write only an index misses this one.
 
-With --control a version 1 client deletes the job.
+Refusing the release passes too. With --control a version 1 client deletes the job.
 """
 
 from harness import Failure, cluster, finish
@@ -32,7 +32,7 @@ with cluster() as c:
     shop = Shop(c, SCHEMA, "acme")
     shop.write("acme", "INSERT INTO jobs(id) VALUES (1), (2)")
     shop.write("acme", "INSERT INTO notes(job, body) VALUES (1, 'pump'), (2, 'valve')")
-    shop.publish("DROP TABLE notes", ["acme"])
+    shop.publish_or_pass("DROP TABLE notes", ["acme"])
     shop.write(f"acme/schema/{1 if IS_CONTROL else 2}", "DELETE FROM jobs WHERE id = 2")
     ghosts = c.rows("acme/schema/1", "SELECT body FROM search('valve')")
     inserts = [add_note("acme/schema/1"), add_note("acme/schema/1")]

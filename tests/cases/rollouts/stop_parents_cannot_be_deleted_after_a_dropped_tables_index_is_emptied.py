@@ -8,7 +8,7 @@ Promise: docs/schema-changes.md, "What older clients keep": a dropped table's ke
 
 Cause: newer clients were given a dropped table's triggers, and one with no RAISE was taken for one that can't fail.
 
-With --control the release leaves the index full.
+Refusing the release passes too. With --control the release leaves the index full.
 """
 
 import sys
@@ -29,7 +29,7 @@ EMPTY = "" if IS_CONTROL else "INSERT INTO search(search) VALUES ('delete-all');
 with cluster() as c:
     shop = Shop(c, SCHEMA, "acme")
     shop.write("acme", "INSERT INTO jobs VALUES (1)", "INSERT INTO notes VALUES (1, 1, 'pump')")
-    shop.publish(f"DROP TABLE notes; {EMPTY}")
+    shop.publish_or_pass(f"DROP TABLE notes; {EMPTY}")
     assert shop.upgrades("acme")
     try:
         c.rows("acme/schema/2", "DELETE FROM jobs", patience=5)

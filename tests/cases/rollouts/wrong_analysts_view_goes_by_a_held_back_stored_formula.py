@@ -1,4 +1,4 @@
-"""If a held-back release makes a virtual column stored, an analyst's view has the release's formula.
+"""If held-back releases make a virtual column stored, an analyst's view has the release's formula.
 
 H21, and docs/analysts.md: "each database that has yet to take it goes by its own". With --control, the upgrade succeeds.
 """
@@ -13,8 +13,10 @@ VIEW = "CREATE VIEW totals AS SELECT sum(size) AS total FROM bills;"
 with cluster("--lakes", 1) as c:
     shop = Shop(c, f"CREATE TABLE bills{BILLS.format('', '(net + 2)')}; {VIEW}", "acme")
     shop.write("acme", f"INSERT INTO bills VALUES (1, 7), (2, {8 if IS_CONTROL else 7})")
-    new = rebuild("bills", BILLS.format("UNIQUE", "(net * 10) STORED"), "id, net")
-    shop.publish(f"DROP VIEW totals; {new} {VIEW}")
+    # One release may not do both.
+    new = rebuild("bills", "(id INTEGER PRIMARY KEY, net INT UNIQUE)", "id, net")
+    shop.publish(f"DROP VIEW totals; {new}")
+    shop.publish(f"ALTER TABLE bills ADD size AS (net * 10) STORED; {VIEW}")
     assert shop.upgrades("acme") == IS_CONTROL
     sql = "SELECT total FROM totals"
     shop.query("SELECT 1")

@@ -8,7 +8,7 @@ Promise: docs/schema-changes.md: the newest version gets what stock SQLite gives
 
 Cause: newer clients were given a dropped table's triggers, though another table or the app itself may keep the index by now.
 
-With --control `notes` has no foreign key.
+Refusing the release passes too. With --control `notes` has no foreign key.
 """
 
 import sys
@@ -43,7 +43,7 @@ with cluster() as c:
     shop = Shop(c, SCHEMA, "acme")
     shop.write("acme", "INSERT INTO jobs VALUES (1), (2)")
     shop.write("acme", "INSERT INTO notes VALUES (1, 1, 'pump'), (2, 2, 'valve')")
-    shop.publish(RELEASE)
+    shop.publish_or_pass(RELEASE, abandon_writes=["notes"])
     shop.write("acme/schema/2", "UPDATE comments SET job = 1", "DELETE FROM jobs WHERE id = 2")
     found = c.rows("acme/schema/2", "SELECT rowid FROM search('valve')")
     deleted: Rows | str

@@ -1,6 +1,6 @@
 """After a release copies a parent table, two versions' clients each add a row 2. A withdrawal takes them for one."""
 
-from harness import cluster, finish
+from harness import Failure, cluster, finish
 from rollouts_kit import Shop
 
 SCHEMA = """CREATE TABLE sites(id INTEGER PRIMARY KEY, name);
@@ -12,14 +12,17 @@ ALTER TABLE jobs ALTER COLUMN site TO site INTEGER REFERENCES places;"""
 with cluster() as c:
     shop = Shop(c, SCHEMA, "acme")
     shop.write("acme", "INSERT INTO sites VALUES (1, 'North')")
-    shop.publish(RELEASE, ["acme"])
+    shop.publish(RELEASE, ["acme"], abandon_writes=["sites"])
     shop.write(
         "acme/schema/2",
         "INSERT INTO places(name) VALUES ('South')",
         "INSERT INTO jobs VALUES (1, 2)",
     )
     shop.write("acme/schema/1", "INSERT INTO sites(name) VALUES ('East')")
-    shop.withdraw()
+    try:
+        shop.withdraw()
+    except Failure as failure:
+        finish("--abandon-writes places" in failure.message, f"the withdrawal got {failure}")
     if not shop.upgrades("acme"):
         finish(True, "acme is listed as failed")
     sites = c.rows("acme", "SELECT name FROM jobs JOIN sites ON sites.id = site")

@@ -32,7 +32,7 @@ with cluster() as c:
     for db, n in (("acme", 2), ("bolt", 3)):
         c.rows(db, f"INSERT INTO jobs VALUES ({n}, 'old', 1)")
         c.rows(db, f"INSERT INTO sites VALUES ({n})")
-    team.publish("2_cents.sql", STAGED, "--stage", "acme")
+    team.publish("2_cents.sql", STAGED, "--stage", "acme", "--abandon-writes", "jobs.price")
     c.rows("acme", "INSERT INTO jobs VALUES (4, 'new', 55), (5, 'brief', 1)")
     c.rows("acme", "DELETE FROM jobs WHERE id = 5")
     c.rows("acme", "INSERT INTO notes VALUES (9)")

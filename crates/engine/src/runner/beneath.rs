@@ -23,6 +23,12 @@ impl Runner<'_, '_> {
                 return Err(Stop::Refused(upgrade.refusal.clone()).into());
             }
             (Some(upgrade), _) => upgrade,
+            (None, Writes::Beneath(upgrade))
+                if statement.writes
+                    && self.parsing(sql, || mentions(sql, "sqlite_sequence"))? =>
+            {
+                return Err(Stop::Refused(upgrade.refusal.clone()).into());
+            }
             (None, Writes::Beneath(upgrade)) if statement.writes => upgrade,
             _ => return Ok(()),
         };

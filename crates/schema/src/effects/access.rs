@@ -170,8 +170,7 @@ impl Access {
         touches: impl FnOnce() -> Vec<Touch>,
     ) -> rusqlite::Result<Self> {
         let (program, touches) = (program(connection, sql), touches());
-        let (program, mut access) = (program?, Self::default());
-        touches.iter().for_each(|touch| access.note_touch(touch, tables));
+        let (program, mut access) = (program?, Self::of_touches(&touches, tables));
         let opened = access.note_cursors(&program, &tables.roots);
         let copies_records = program.iter().any(|it| it.opcode == "RowData");
         if copies_records || tables.has_join_by_name || joins_by_name(sql) {
@@ -183,6 +182,13 @@ impl Access {
         access.draws = functions.clone().any(|name| matches!(name, "random" | "randomblob"));
         access.may_read_clock = functions.any(may_read_clock);
         Ok(access)
+    }
+
+    /// Just what the authorizer was asked.
+    pub(super) fn of_touches(touches: &[Touch], tables: &Tables<'_>) -> Self {
+        let mut access = Self::default();
+        touches.iter().for_each(|touch| access.note_touch(touch, tables));
+        access
     }
 
     /// For a statement of which nothing is known.

@@ -1,5 +1,5 @@
 //! The rules on nothing but new columns that an older client's row may break, by the defaults and formulas
-//! that the upgrade gives it, and `STRICT`. A version's recorded [rules](super::rules) lack these.
+//! that the upgrade gives it.
 
 use super::Access;
 use super::rules::{read, read_parents};
@@ -22,9 +22,6 @@ pub fn at_stake(
 ) -> Access {
     let mut access = Access::default();
     for (old, new) in after.tables.iter().filter_map(|new| Some((before.table(new.id)?, new))) {
-        if old.strict != new.strict {
-            read(&mut access, old, |_| true);
-        }
         let mut keys = after.unique_indexes(new.id).filter(|it| !before.indexes.contains(it));
         if keys.any(|it| is_all_computed(&it.template)) {
             read(&mut access, old, |_| false);

@@ -1,6 +1,7 @@
 //! Where migrations may take the values of a table, or of some of its columns.
 
 use super::{Access, Effect, Effects, Lineage};
+use crate::departures::has;
 use std::collections::BTreeSet;
 use tidewater_model::schema::Schema;
 use tidewater_model::{ColumnId, TableId};
@@ -23,9 +24,11 @@ impl Flow {
             if !(*is_copy && own.inserts.contains(&self.table) && self.stays_in_place(lineage)) {
                 self.pass(own, own.inserts.clone(), own.updates.clone());
             }
-            // What triggers add to a table that was there, such as a log, is no move.
+            // What triggers write to a table or column that was there, such as a log, is no move.
             let made = all.inserts.difference(&own.inserts).copied();
-            self.pass(all, made.filter(|id| before.table(*id).is_none()).collect(), [].into());
+            let set = all.updates.difference(&own.updates).copied();
+            let made = made.filter(|id| before.table(*id).is_none());
+            self.pass(all, made.collect(), set.filter(|it| !has(before, *it)).collect());
         }
     }
 

@@ -1,5 +1,5 @@
-//! The formulas that an upgrade is the first to run on a row, and that may fail on an older client's
-//! values. A version's recorded [rules](super::rules) lack these.
+//! The formulas that a release adds, drops or gives other inputs, and that may fail on an older
+//! client's values.
 
 use super::Access;
 use super::rules::{changed_columns, read};
@@ -19,7 +19,13 @@ pub fn at_stake([before, after]: [&Storage; 2], updates: &BTreeSet<(TableId, Col
         let columns = columns.map(|it| (&it.1.template, old.clauses().any(|had| had == it)));
         let indexes = after.indexes.iter().filter(|it| it.table == new.id);
         let indexes = indexes.map(|it| (&it.template, before.indexes.contains(it)));
-        for (formula, is_old) in columns.chain(indexes) {
+        let dropped = old
+            .clauses()
+            .filter(|it| it.1.kind == Generated && !new.clauses().any(|has| has == *it));
+        let unindexed =
+            before.indexes.iter().filter(|it| it.table == new.id && !after.indexes.contains(it));
+        let dropped = dropped.map(|it| &it.1.template).chain(unindexed.map(|it| &it.template));
+        for (formula, is_old) in columns.chain(indexes).chain(dropped.map(|it| (it, false))) {
             let reads_any =
                 |ids: &[ColumnId]| ids.iter().any(|id| formula.contains(&column_mark(new.id, *id)));
             if (!is_old || reads_any(&changed)) && may_fail(formula) {

@@ -12,7 +12,7 @@ use crate::sql::insert::Insert;
 use crate::sql::tokens::Span;
 use crate::sql::{Tokens, mentioned, target};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_model::schema::{ObjectKind, Schema, Table};
+use tidewater_model::schema::{AppVersion, ObjectKind, Schema, Table};
 use tidewater_model::{ColumnId, Result, TableId, Version};
 
 /// `None` stands for any.
@@ -30,18 +30,36 @@ impl Lineage {
     pub fn of(app: &App, source: TableId, [first, last]: [Version; 2]) -> Result<Self> {
         let mut lineage = Self::default();
         for version in app.between(first, last) {
-            for stage in Plan::of(&version)?.stages {
-                stage.merge.iter().for_each(|merge| lineage.merge(merge));
-                lineage.doubt_triggers(&stage.schema, source);
-                lineage.archives.extend(archives(&stage.schema, source));
-                for step in &stage.steps {
-                    if let Action::Run { sql, .. } = &step.action {
-                        lineage.follow(sql, &stage.schema, source);
-                    }
+            lineage.follow_plan(&version, source, true)?;
+        }
+        Ok(lineage)
+    }
+
+    /// Follows them through one version's own statements, and says nothing of what triggers write.
+    pub(crate) fn of_statements(version: &AppVersion, source: TableId) -> Result<Self> {
+        let mut lineage = Self::default();
+        lineage.follow_plan(version, source, false).map(|()| lineage)
+    }
+
+    fn follow_plan(
+        &mut self,
+        version: &AppVersion,
+        source: TableId,
+        with_triggers: bool,
+    ) -> Result<()> {
+        for stage in Plan::of(version)?.stages {
+            stage.merge.iter().for_each(|merge| self.merge(merge));
+            if with_triggers {
+                self.doubt_triggers(&stage.schema, source);
+                self.archives.extend(archives(&stage.schema, source));
+            }
+            for step in &stage.steps {
+                if let Action::Run { sql, .. } = &step.action {
+                    self.follow(sql, &stage.schema, source);
                 }
             }
         }
-        Ok(lineage)
+        Ok(())
     }
 
     /// All that a written column may be computed from, if that is known.

@@ -12,16 +12,19 @@ mod idle;
 mod lineage;
 mod rehearsal;
 mod rules;
+mod triggered;
 mod unsettled;
 
 pub use access::{Access, Tables, Touch};
 pub use flow::Flow;
 pub use lineage::Lineage;
 pub use rehearsal::{GivenRowids, rehearse};
+pub(crate) use rules::Release;
+pub(crate) use triggered::{Triggered, Write, table_of};
 
 use crate::App;
-use crate::plan::{Plan, Stage};
-use crate::storage::{Storage, TreeKey};
+use crate::plan::Plan;
+use crate::storage::TreeKey;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -35,9 +38,6 @@ pub struct Effects {
     statements: Vec<Effect>,
     /// What the constraints, triggers and defaults that it bears on concern.
     rules: Access,
-    /// What the recorded rules leave out. [`App::effects`] adds it.
-    #[serde(skip)]
-    further_rules: Access,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,32 +50,12 @@ struct Effect {
 }
 
 impl Effects {
-    pub(crate) fn work_out(
-        [before, after]: [&Storage; 2],
-        schema: &Schema,
-        stages: &[Stage],
-    ) -> Self {
-        let effects = Self { statements: compiling::statements(stages), ..Self::default() };
-        Self { rules: rules::at_stake([before, after], schema, &effects.updates()), ..effects }
+    pub(crate) fn work_out(release: &Release<'_>) -> Self {
+        Self::with_rules(compiling::statements(release.stages), release)
     }
 
-    fn updates(&self) -> BTreeSet<(TableId, ColumnId)> {
-        self.statements.iter().flat_map(|it| &it.all.updates).copied().collect()
-    }
-
-    fn with_further_rules(
-        self,
-        storages @ [before, after]: [&Storage; 2],
-        schema: &Schema,
-    ) -> Self {
-        let mut further_rules = defaults::at_stake(storages, schema, |it| self.writes(it));
-        further_rules.add(&formulas::at_stake(storages, &self.updates()));
-        // With foreign keys off, no statement reads the parents of the rows that it inserts.
-        let filled = self.statements.iter().filter(|it| !it.is_copy).flat_map(|it| &it.all.inserts);
-        for (_, clause) in filled.filter_map(|id| after.table(*id)).flat_map(|it| it.clauses()) {
-            rules::read_parents(&mut further_rules, before, &clause.template);
-        }
-        Self { further_rules, ..self }
+    fn with_rules(statements: Vec<Effect>, release: &Release<'_>) -> Self {
+        Self { rules: rules::at_stake(release, &statements), statements }
     }
 
     /// Whether one of its statements is a `DELETE` from the table.
@@ -105,6 +85,11 @@ impl Effects {
             }
         }
         !holders.contains(&to)
+    }
+
+    /// Whether it may read the column.
+    pub(crate) fn reads(&self, column: (TableId, ColumnId)) -> bool {
+        self.statements.iter().any(|it| it.all.reads.contains(&column))
     }
 
     /// Whether it may update the column.
@@ -206,7 +191,8 @@ impl Effects {
 }
 
 impl App {
-    /// As they were recorded at publishing, or else worked out again.
+    /// The statements are as they were recorded at publishing, if they were. The rules are always
+    /// worked out again, since earlier versions of Tidewater recorded too few.
     pub fn effects(&self, version: Version) -> Result<Arc<Effects>> {
         if let Some(known) = self.known_effects().get(&version) {
             return Ok(known.clone());
@@ -215,11 +201,19 @@ impl App {
         let unknown = || Code::NotFound.error(format!("there is no schema version {version}"));
         let published = self.version(version).ok_or_else(unknown)?;
         let plan = Plan::of(&published)?;
-        let before = self.version(before).map(|it| Plan::storage_of(&it)).transpose()?;
-        let (storages, schema) = ([&before.unwrap_or_default(), &plan.storage], &published.schema);
-        let effects =
-            plan.effects.unwrap_or_else(|| Effects::work_out(storages, schema, &plan.stages));
-        let effects = Arc::new(effects.with_further_rules(storages, schema));
+        let before = self.version(before);
+        let had = before.as_deref().map(Plan::storage_of).transpose()?.unwrap_or_default();
+        let empty = Schema::default();
+        let release = Release {
+            storages: [&had, &plan.storage],
+            schemas: [before.as_ref().map_or(&empty, |it| &it.schema), &published.schema],
+            stages: &plan.stages,
+            sql: &published.sql,
+        };
+        let effects = Arc::new(match plan.effects {
+            Some(recorded) => Effects::with_rules(recorded.statements, &release),
+            None => Effects::work_out(&release),
+        });
         self.known_effects().insert(version, effects.clone());
         Ok(effects)
     }
@@ -231,7 +225,6 @@ impl App {
             let effects = self.effects(version)?;
             effects.statements.iter().for_each(|it| pending.add(&it.all));
             pending.add(&effects.rules);
-            pending.add(&effects.further_rules);
         }
         Ok(pending)
     }

@@ -1,70 +1,210 @@
-//! The columns that a version's constraints test, and the tables that its triggers and defaults concern.
+//! What a release changes beside rows, as the tables and columns on which an older client's write must
+//! wait for it. A write that came first would escape a new rule, obey one that is gone, or break one
+//! and stop the upgrade.
+//!
+//! The two versions are compared part by part, and any difference holds writes back unless it is one of
+//! these, which commute with every write:
+//!
+//! - a name, or the order of columns, since older clients keep their own;
+//! - a new table, or a new column whose [default](super::defaults) breaks no rule;
+//! - a dropped table or column, apart from its rules, since older clients keep it;
+//! - a column's type or collation, unless a rule, formula or trigger uses the column;
+//! - an index that isn't unique, or a formula's inputs, if [computing it](super::formulas) can't fail;
+//! - a view that no trigger uses.
 
-use super::Access;
+use super::{Access, Effect, defaults, formulas};
+use crate::describe::COUNTERS;
+use crate::lens::trigger_views::reached;
 use crate::names::{Names, column_mark, table_mark};
-use crate::sql::definition::ClauseKind::{Check, Collate, ForeignKey, NotNull, PrimaryKey, Unique};
-use crate::sql::mentions;
-use crate::storage::{Clause, Storage, StoredColumn, StoredTable};
+use crate::plan::Stage;
+use crate::sql::definition::ClauseKind::{Collate, ForeignKey, Generated, NotNull};
+use crate::sql::{mentioned, mentions};
+use crate::storage::{Storage, StoredColumn, StoredTable, StoredTrigger};
+use crate::virtual_table::VirtualTable;
 use std::collections::BTreeSet;
-use tidewater_model::schema::{ObjectKind, Schema};
+use tidewater_model::schema::{Object, ObjectKind, Schema};
 use tidewater_model::{ColumnId, TableId};
 
-/// As reads. A write that comes first would escape a new rule, obey one that is gone, or break one
-/// and stop the upgrade. `updates` are the columns that the migration sets.
-pub fn at_stake(
-    [before, after]: [&Storage; 2],
-    schema: &Schema,
-    updates: &BTreeSet<(TableId, ColumnId)>,
-) -> Access {
-    let mut access = Access::default();
+/// One release. Each pair is from before it, and from after it.
+pub struct Release<'a> {
+    pub storages: [&'a Storage; 2],
+    pub schemas: [&'a Schema; 2],
+    pub stages: &'a [Stage],
+    pub sql: &'a str,
+}
+
+/// A constraint or a unique index: the column that it stands beside, and its template.
+type Rule<'a> = (Option<ColumnId>, &'a str);
+
+/// Mostly as reads. A column that a formula now gives other values counts as updated.
+pub(super) fn at_stake(release: &Release<'_>, statements: &[Effect]) -> Access {
+    let (storages @ [before, after], mut done) = (release.storages, Access::default());
+    statements.iter().for_each(|it| done.add(&it.all));
+    let mut access = defaults::at_stake(storages, release.schemas[1], |it| done.writes(it));
+    access.add(&formulas::at_stake(storages, &done.updates));
     let kept = || after.tables.iter().filter_map(|new| Some((before.table(new.id)?, new)));
     let retyped = Vec::from_iter(kept().flat_map(|(old, new)| {
         changed_columns([old, new], &BTreeSet::new()).into_iter().map(move |id| (new, id))
     }));
-    let firing = tables_whose_triggers_use(&retyped, after, schema);
     for (old, new) in kept() {
-        let changed = changed_columns([old, new], updates);
-        let tests_changed = |beside: Option<ColumnId>, template: &str| {
-            let is_tested = |id| beside == Some(id) || template.contains(&column_mark(new.id, id));
-            changed.iter().copied().any(is_tested)
+        compare_tables(&mut access, [old, new]);
+        let (had, has) = (rules(before, old), rules(after, new));
+        // A rule that the migration adds and drops again still tests the rows.
+        let stages = release.stages.iter().map(|it| &it.storage);
+        let passing = stages.filter_map(|it| Some(rules(it, it.table(old.id)?))).flatten();
+        let added = has.iter().copied().chain(passing).filter(|it| !had.contains(it));
+        let changed = changed_columns([old, new], &done.updates);
+        let stays_as_it_was = |rule @ &(beside, template): &Rule<'_>| {
+            let tests =
+                |id: &ColumnId| beside == Some(*id) || template.contains(&column_mark(old.id, *id));
+            let is_not_null =
+                old.clauses().any(|it| it.1.kind == NotNull && it.1.template == template);
+            has.contains(rule)
+                && (is_not_null || !changed.iter().any(tests))
+                && !retyped
+                    .iter()
+                    .any(|(parent, id)| is_key(template) && refers_to(template, parent, *id))
         };
-        let clauses = new.clauses().filter(|&(beside, clause)| {
-            [Check, ForeignKey, NotNull, PrimaryKey, Unique].contains(&clause.kind)
-                && (!has(old, beside, clause)
-                    || (clause.kind != NotNull && tests_changed(beside, &clause.template)))
-        });
-        let changed_keys = old.clauses().filter(|&(beside, clause)| {
-            clause.kind == ForeignKey
-                && (!has(new, beside, clause)
-                    || retyped.iter().any(|(parent, id)| refers_to(&clause.template, parent, *id)))
-        });
-        for (beside, clause) in clauses.chain(changed_keys) {
-            note_rule(&mut access, before, old, beside, &clause.template);
+        for rule in added.chain(had.iter().copied().filter(|it| !stays_as_it_was(it))) {
+            note_rule(&mut access, before, old, rule);
         }
-        for index in after.indexes.iter().filter(|it| it.table == new.id && it.unique) {
-            if !before.indexes.contains(index) || tests_changed(None, &index.template) {
-                note_rule(&mut access, before, old, None, &index.template);
-            }
-        }
-        if lacks_a_trigger([before, after], new.id)
-            || lacks_a_trigger([after, before], new.id)
-            || firing.contains(&new.id)
+        let triggers =
+            storages.map(|it| Vec::from_iter(it.triggers.iter().filter(|it| it.table == old.id)));
+        if triggers[0] != triggers[1]
+            || !triggers[0].iter().all(|it| release.keeps_meaning(it, &retyped, &done))
         {
             read(&mut access, old, |_| true);
         }
-        if old
-            .columns
-            .iter()
-            .any(|was| new.column(was.id).is_some_and(|it| it.default != was.default))
-        {
-            read(&mut access, old, |_| false);
-        }
     }
+    // With foreign keys off, no statement reads the parents of the rows that it inserts.
+    let filled = statements.iter().filter(|it| !it.is_copy).flat_map(|it| &it.all.inserts);
+    let keys = filled.filter_map(|id| after.table(*id)).flat_map(|it| it.clauses());
+    for (_, key) in keys.filter(|it| it.1.kind == ForeignKey) {
+        read_parents(&mut access, before, &key.template);
+    }
+    release.note_virtual_tables(&mut access, &done);
+    release.note_counters(&mut access, &done, !statements.is_empty());
     access
 }
 
-fn has(table: &StoredTable, beside: Option<ColumnId>, clause: &Clause) -> bool {
-    table.clauses().any(|it| it == (beside, clause))
+/// Takes every field apart, so that a new one can't be added without a decision here.
+fn compare_tables(access: &mut Access, [old, new]: [&StoredTable; 2]) {
+    // `constraints` are among the rules. The counters' names follow the table's.
+    let StoredTable {
+        id: _,
+        columns,
+        constraints: _,
+        key,
+        primary_key,
+        strict,
+        as_declared: _,
+        counters,
+    } = new;
+    if (key, primary_key, strict) != (&old.key, &old.primary_key, &old.strict) {
+        read(access, old, |_| true);
+    }
+    if counters.is_empty() != old.counters.is_empty() {
+        read(access, old, |_| false);
+    }
+    let changed = changed_columns([old, new], &BTreeSet::new());
+    for (was, is) in columns.iter().filter_map(|it| Some((old.column(it.id)?, it))) {
+        // Its type and clauses are among the changed columns and the rules. The rest says how the
+        // rows that exist are stored.
+        let StoredColumn {
+            id,
+            declared_type: _,
+            retyped: _,
+            default,
+            added_default: _,
+            first_default: _,
+            late: _,
+            generated,
+            clauses: _,
+        } = is;
+        if *default != was.default {
+            read(access, old, |it| it == *id);
+        }
+        if generated.or(was.generated).is_some() && changed.contains(id) {
+            access.updates.insert((old.id, *id));
+            access.tables.insert(old.id);
+        }
+    }
+}
+
+fn is_key(template: &str) -> bool {
+    mentions(template, "REFERENCES")
+}
+
+fn rules<'a>(storage: &'a Storage, table: &'a StoredTable) -> Vec<Rule<'a>> {
+    let clauses = table.clauses().filter(|it| !matches!(it.1.kind, Collate | Generated));
+    let indexes = storage.unique_indexes(table.id).map(|it| (None, &*it.template));
+    clauses.map(|(beside, it)| (beside, &*it.template)).chain(indexes).collect()
+}
+
+impl Release<'_> {
+    /// Whether a trigger whose text stays does the same afterwards. It does if all that it names, also
+    /// by way of views, is as it was.
+    fn keeps_meaning(
+        &self,
+        trigger: &StoredTrigger,
+        retyped: &[(&StoredTable, ColumnId)],
+        done: &Access,
+    ) -> bool {
+        let [before, after] = self.schemas;
+        let names = Names::of(after);
+        let mut words = mentioned([&names.render(&trigger.template)]);
+        let views = reached(after, words.clone());
+        let in_views = mentioned(views.iter().map(|it| &it.sql));
+        let has_same_views = views == reached(before, words.clone());
+        let mut behind_views =
+            after.tables.iter().filter(|it| in_views.contains(&it.name.to_ascii_lowercase()));
+        words.extend(in_views.iter().cloned());
+        let is_named = |name: &str| words.contains(&name.to_ascii_lowercase());
+        let is_remade = |it: &Object| {
+            it.kind == ObjectKind::VirtualTable
+                && is_named(&it.name)
+                && !before.objects.contains(it)
+        };
+        // `*` and a missing list of columns use columns without their names.
+        let uses = |(table, _): &(&StoredTable, ColumnId)| is_named(&names.table(table.id));
+        has_same_views
+            && behind_views.all(|it| before.table(it.id) == Some(it))
+            && !after.objects.iter().any(is_remade)
+            && !retyped.iter().any(uses)
+            && (!is_named(COUNTERS) || done.inserts.is_empty())
+    }
+
+    /// No statement shows that a virtual table is dropped, or that a full-text table reads its content.
+    fn note_virtual_tables(&self, access: &mut Access, done: &Access) {
+        let [before, after] = self.schemas;
+        let gone = before.tables.iter().filter(|it| it.shadow && after.table(it.id) != Some(it));
+        access.tables.extend(gone.clone().map(|it| it.id));
+        access.removes.extend(gone.map(|it| it.id));
+        for behind in after.tables.iter().filter(|it| it.shadow && done.writes(it.id)) {
+            let index = VirtualTable::claiming(after, &behind.name);
+            let content = index
+                .and_then(|it| after.table_named(&it.tokens.name(it.content?)).map(|it| it.id));
+            if let Some(content) = content.and_then(|id| self.storages[0].table(id)) {
+                read(access, content, |_| true);
+            }
+        }
+    }
+
+    /// `sqlite_sequence` has no id. To use it is to use each table that moves a counter.
+    fn note_counters(&self, access: &mut Access, done: &Access, has_statements: bool) {
+        let objects = || self.schemas.iter().flat_map(|it| &it.objects);
+        let is_in_objects = objects().any(|it| mentions(&it.sql, COUNTERS));
+        if has_statements && (is_in_objects || mentions(self.sql, COUNTERS)) {
+            let counted = self.storages[0].tables.iter().filter(|it| !it.counters.is_empty());
+            counted.for_each(|table| read(access, table, |_| false));
+        }
+        // Any write may read a counter through a view.
+        if objects().any(|it| it.kind == ObjectKind::View && mentions(&it.sql, COUNTERS))
+            && !done.inserts.is_empty()
+        {
+            self.storages[0].tables.iter().for_each(|table| read(access, table, |_| true));
+        }
+    }
 }
 
 /// A foreign key may leave the columns of a primary key unnamed.
@@ -73,39 +213,18 @@ fn refers_to(template: &str, parent: &StoredTable, column: ColumnId) -> bool {
         || (parent.primary_key.contains(&column) && template.contains(&table_mark(parent.id)))
 }
 
-/// It errs towards more: a trigger counts if it names a column and its table, or any view.
-fn tables_whose_triggers_use(
-    columns: &[(&StoredTable, ColumnId)],
-    storage: &Storage,
-    schema: &Schema,
-) -> BTreeSet<TableId> {
-    let names = Names::of(schema);
-    let uses_one = |sql: &str| {
-        let mut views = schema.objects.iter().filter(|it| it.kind == ObjectKind::View);
-        views.any(|it| mentions(sql, &it.name))
-            || columns.iter().any(|(table, id)| {
-                mentions(sql, &names.table(table.id)) && mentions(sql, &names.column(table.id, *id))
-            })
-    };
-    let triggers = storage.triggers.iter().filter(|_| !columns.is_empty());
-    triggers.filter(|it| uses_one(&names.render(&it.template))).map(|it| it.table).collect()
-}
-
-fn lacks_a_trigger([one, other]: [&Storage; 2], table: TableId) -> bool {
-    other.triggers.iter().any(|it| it.table == table && !one.triggers.contains(it))
-}
-
 /// Those that get other values, or whose values compare otherwise.
 pub fn changed_columns(
     [old, new]: [&StoredTable; 2],
     updates: &BTreeSet<(TableId, ColumnId)>,
 ) -> Vec<ColumnId> {
-    let comparison = |table: &StoredTable, column: &StoredColumn| {
-        (table.affinity(column, None), column.clauses.iter().find(|it| it.kind == Collate).cloned())
+    let meaning = |table: &StoredTable, column: &StoredColumn| {
+        let clauses = column.clauses.iter().filter(|it| matches!(it.kind, Collate | Generated));
+        (table.affinity(column, None), Vec::from_iter(clauses.cloned()))
     };
     let changed = old.columns.iter().filter(|was| {
         updates.contains(&(old.id, was.id))
-            || new.column(was.id).is_some_and(|it| comparison(new, it) != comparison(old, was))
+            || new.column(was.id).is_some_and(|it| meaning(new, it) != meaning(old, was))
     });
     new.with_generated_from(changed.map(|it| it.id).collect())
 }
@@ -115,18 +234,16 @@ fn note_rule(
     access: &mut Access,
     before: &Storage,
     table: &StoredTable,
-    beside: Option<ColumnId>,
-    template: &str,
+    (beside, template): Rule<'_>,
 ) {
-    let names = |table: &StoredTable, id| template.contains(&column_mark(table.id, id));
-    let is_tested = |id| beside == Some(id) || names(table, id);
+    let is_tested = |id| beside == Some(id) || template.contains(&column_mark(table.id, id));
     let mut tested = table.columns.iter().filter(|it| is_tested(it.id)).peekable();
-    if tested.peek().is_none() {
-        return;
+    let names_no_column = beside.is_none() && Names::default().render(template) == template;
+    if tested.peek().is_some() || names_no_column {
+        let is_computed = tested.any(|it| it.generated.is_some());
+        read(access, table, |id| is_computed || names_no_column || is_tested(id));
+        read_parents(access, before, template);
     }
-    let is_computed = tested.any(|it| it.generated.is_some());
-    read(access, table, |id| is_computed || is_tested(id));
-    read_parents(access, before, template);
 }
 
 pub fn read_parents(access: &mut Access, before: &Storage, template: &str) {

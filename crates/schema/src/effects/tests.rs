@@ -15,8 +15,7 @@ fn effects(sql: &str) -> Arc<Effects> {
     let recorded = App::from_iter(versions.clone()).effects(Version(2)).unwrap();
     // An earlier Tidewater's version has no record, and must get the same.
     let plan = Plan::of(&versions[1]).unwrap();
-    let further_rules = Access::default();
-    assert_eq!(plan.effects, Some(Effects { further_rules, ..Effects::clone(&recorded) }));
+    assert_eq!(plan.effects.as_ref(), Some(&*recorded));
     Arc::make_mut(&mut versions[1]).plan =
         Plan { effects: None, ..plan }.encode(&versions[1].schema);
     assert_eq!(App::from_iter(versions).effects(Version(2)).unwrap(), recorded);
@@ -111,7 +110,7 @@ fn older_writes_wait_for_formulas_that_may_fail_and_for_new_children() {
         (child, [false; 3]),
         (&format!("{child} INSERT INTO c VALUES (1)"), [false, false, true]),
     ] {
-        let rules = &effects(sql).further_rules;
+        let rules = &effects(sql).rules;
         assert_eq!(writes.each_ref().map(|it| !it.commutes_with(rules)), waits, "{sql}");
     }
 }

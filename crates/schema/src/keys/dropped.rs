@@ -126,7 +126,7 @@ impl App {
 }
 
 /// Most versions can't, and so need not be decoded. `TO` is for `ALTER COLUMN`.
-fn may_drop(version: &StoredVersion) -> bool {
+pub fn may_drop(version: &StoredVersion) -> bool {
     let sql = version.sql();
     let mut words = sql.split(|it: char| !it.is_ascii_alphabetic());
     version.withdraws

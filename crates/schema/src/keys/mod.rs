@@ -5,7 +5,7 @@ mod foreign;
 mod loose;
 mod unique;
 
-pub use dropped::{Dropped, DroppedKey};
+pub use dropped::{Dropped, DroppedKey, may_drop};
 pub use foreign::{ForeignKey, OnDelete};
 pub use loose::{Fate, Fates, LooseKey};
 pub use unique::UniqueKey;

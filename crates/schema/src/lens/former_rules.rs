@@ -4,20 +4,20 @@
 //! No b-tree depends on any of this, so only that client's lens has it.
 
 use super::entries::{TriggerRenderer, trigger_entry};
+use super::former_triggers::FormerTriggers;
 use super::newer_keys::mark_newer_keys;
 use super::{key_guards, withdrawn_checks};
 use crate::App;
 use crate::keys::{ForeignKey, OnDelete, UniqueKey};
 use crate::plan::Plan;
 use crate::sql::definition::{ClauseKind, TableDefinition};
-use crate::sql::insert::Insert;
-use crate::sql::{Edits, Tokens, mentions};
+use crate::sql::{Edits, Tokens};
 use crate::storage::{Clause, Storage, StoredTrigger, collation_in};
 use crate::text::Entry;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tidewater_model::Result;
-use tidewater_model::schema::{AppVersion, ObjectKind, Schema};
+use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_sqlite::clients::{FORMER_TRIGGER, collating_for_client};
 
 /// The storage as one client is to be told it, and the triggers that only it fires.
@@ -44,14 +44,10 @@ impl FormerRules {
                     rules.give_foreign_key(&key, &newest.schema);
                 }
             }
-            let renderer = TriggerRenderer::new(storage, &last.schema, &client.schema);
-            for trigger in &had.triggers {
-                if went_with_a_drop(trigger, [&last.schema, &next.schema])
-                    && can_fire(trigger, [&last.schema, &newest.schema], &client.schema)
-                {
-                    rules.give_trigger(trigger, &renderer);
-                }
-            }
+        }
+        for former in FormerTriggers::all(app, [newest, client])? {
+            let renderer = TriggerRenderer::new(storage, &former.last.schema, &client.schema);
+            former.triggers().for_each(|trigger| rules.give_trigger(trigger, &renderer));
         }
         // This comes after the foreign keys, since a former key can't be a parent's.
         let had = Plan::storage_of(client)?;
@@ -137,59 +133,4 @@ fn drops(app: &App, [newest, client]: [&AppVersion; 2]) -> Vec<[Arc<AppVersion>;
         }
     }
     places.into_iter().map(|at| [span[at - 1].clone(), span[at].clone()]).collect()
-}
-
-/// Whether it was on a table that `next` drops, or wrote nothing but what that drops. A newer trigger
-/// may do the work of any other.
-fn went_with_a_drop(trigger: &StoredTrigger, [last, next]: [&Schema; 2]) -> bool {
-    let is_dropped = |(table, column): &(String, Option<String>)| {
-        let Some(table) = last.table_named(table) else { return false };
-        let Some(kept) = next.table(table.id) else { return true };
-        let column = column.as_ref().and_then(|name| crate::copies::named(table, name));
-        column.is_some_and(|column| kept.columns.iter().all(|it| it.id != column.id))
-    };
-    let mut declared = last.objects.iter().filter(|it| it.kind == ObjectKind::Trigger);
-    let written = declared.find(|it| it.name == trigger.name).map(|it| written_by(&it.sql));
-    next.table(trigger.table).is_none()
-        || written.is_some_and(|all| !all.is_empty() && all.iter().all(is_dropped))
-}
-
-/// The tables that a trigger inserts into or deletes from, and the columns that it updates.
-fn written_by(trigger: &str) -> Vec<(String, Option<String>)> {
-    let (tokens, mut written) = (Tokens::new(trigger), Vec::new());
-    for start in tokens.all().filter(|at| tokens.follows(*at, &["BEGIN", ";"])) {
-        let mut at = start;
-        if let Some(insert) = Insert::at(&tokens, start) {
-            written.push((insert.table, None));
-        } else if tokens.eat(&mut at, &["DELETE", "FROM"]) {
-            written.push((tokens.eat_name(&mut at), None));
-        } else if tokens.eat(&mut at, &["UPDATE"]) {
-            at += if tokens.is(at, "OR") { 2 } else { 0 };
-            let table = tokens.eat_name(&mut at);
-            let set = tokens.until(at, |at| tokens.is(at, "SET")).end;
-            for item in tokens.list(tokens.until(set + 1, |at| tokens.is(at, "WHERE"))) {
-                let columns = match tokens.is(item.start, "(") {
-                    true => tokens.names_in(item.start),
-                    false => vec![tokens.name(item.start)],
-                };
-                written.extend(columns.into_iter().map(|column| (table.clone(), Some(column))));
-            }
-        }
-    }
-    written
-}
-
-/// Whether the client has the trigger's table and views. A virtual table is shared by all versions, so
-/// once another table has the name of the trigger's, its rows are that one's.
-fn can_fire(trigger: &StoredTrigger, [last, newest]: [&Schema; 2], client: &Schema) -> bool {
-    let Some(table) = client.table(trigger.table).and(last.table(trigger.table)) else {
-        return false;
-    };
-    let is_replaced = newest.table_named(&table.name).is_some_and(|it| it.id != table.id);
-    let mut used = last.objects.iter().filter(|it| mentions(&trigger.template, &it.name));
-    used.all(|object| match object.kind {
-        ObjectKind::View => client.objects.iter().any(|it| it.name == object.name),
-        ObjectKind::VirtualTable => !is_replaced,
-        _ => true,
-    })
 }

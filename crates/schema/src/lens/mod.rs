@@ -7,6 +7,7 @@
 mod captured;
 mod entries;
 mod former_rules;
+mod former_triggers;
 mod key_guards;
 mod listing;
 mod newer_keys;
@@ -17,6 +18,8 @@ pub(crate) mod trigger_views;
 mod withdrawn_checks;
 
 pub use captured::{Captured, CapturedColumn};
+pub(crate) use former_triggers::LastTriggers;
+pub(crate) use strays::Stray;
 
 use crate::keys::LooseKey;
 use crate::names::{HIDDEN, Names, ORDERED};
@@ -91,7 +94,7 @@ impl Lens {
     ) -> Result<Self> {
         let rules = FormerRules::of(app, storage, [newest, client])?;
         let mut entries = entries(&rules.storage, &newest.schema, &client.schema);
-        entries.extend(rules.triggers.into_iter().chain(strays::guards(app, newest, client)));
+        entries.extend(rules.triggers.into_iter().chain(strays::guards(app, [newest, client])?));
         OtherCounters::hide_in_app(&mut entries, storage, [&newest.schema, &client.schema]);
         let dropped = app.dropped_since(newest.oldest_live, newest, storage)?;
         let schemas = [&newest.schema, &client.schema];

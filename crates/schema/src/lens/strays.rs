@@ -1,103 +1,159 @@
-//! Refuses an older client's writes to a table or column whose name a copy has taken.
+//! An older client's writes that would stay behind in a table or column whose values have moved.
 //!
-//! Publishing refuses such a release, but 0.3.0 and earlier didn't. The write would land in the
-//! original, where newer clients never look.
+//! Publishing refuses a release that makes such writes possible, unless it abandons them. Earlier
+//! versions of Tidewater didn't, so the client's lens also has triggers that refuse the writes.
 
+use super::entries::entries;
+use super::former_rules::FormerRules;
+use super::{Captured, key_guards};
 use crate::App;
-use crate::copies::{Named, follow_file, is_followed, named};
-use crate::names::HIDDEN;
+use crate::departures::{Departure, Heirs, Place, column_at, name_of};
+use crate::effects::{Access, Triggered, Write};
+use crate::names::{HIDDEN, Names};
 use crate::plan::Plan;
-use crate::sql::{literal, quote};
+use crate::publish::bounded;
+use crate::sql::{cause, literal, quote, same_value};
+use crate::storage::Storage;
 use crate::text::Entry;
-use tidewater_model::schema::{AppVersion, Column, Schema, Table};
-use tidewater_model::{ColumnId, TableId, Version};
+use crate::virtual_table::VirtualTable;
+use rusqlite::Connection;
+use std::collections::{BTreeMap, BTreeSet};
+use tidewater_model::schema::{AppVersion, Schema};
+use tidewater_model::{Code, Result, TableId};
 
-/// A table, or one of its columns.
-type Place = (TableId, Option<ColumnId>);
-
-const WRITES: [&str; 3] = ["INSERT", "UPDATE", "DELETE"];
-
-/// The triggers that refuse them.
-pub fn guards(app: &App, newest: &AppVersion, client: &AppVersion) -> Vec<Entry> {
-    if app.between(client.version.next(), newest.version).all(|it| Plan::is_current(&it)) {
-        return Vec::new();
-    }
-    let (schema, mut guards) = (&newest.schema, Vec::new());
-    let is_copied = |old, heir| copies(app, newest.version, old).contains(&heir);
-    for old in client.schema.tables.iter().filter(|table| !table.shadow) {
-        let kept = schema.table(old.id);
-        if let Some(heir) = schema.table_named(&old.name).filter(|heir| heir.id != old.id)
-            && !is_followed(schema, kept, &WRITES, &heir.name)
-            && is_copied((old.id, None), (heir.id, None))
-        {
-            guards.extend(WRITES.map(|write| guard(client.version, old, None, write)));
-        }
-        let is_new = |heir: &&Column| old.columns.iter().all(|known| known.id != heir.id);
-        for heir in kept.iter().flat_map(|table| &table.columns).filter(is_new) {
-            if let Some(column) = named(old, &heir.name).filter(|it| it.generated.is_none())
-                && !is_followed(schema, kept, &WRITES[..2], &heir.name)
-                && is_copied((old.id, Some(column.id)), (old.id, Some(heir.id)))
-            {
-                let writes = WRITES[..2].iter();
-                guards.extend(writes.map(|write| guard(client.version, old, Some(column), write)));
-            }
-        }
-    }
-    guards
+/// One kind of write to a moved column, which no trigger passes on to its copy.
+pub struct Stray {
+    pub from: Place,
+    pub write: Write,
+    /// Whether the whole table has moved.
+    pub with_table: bool,
+    /// A column of the copy that the write doesn't reach.
+    pub heir: Place,
 }
 
-fn guard(version: Version, table: &Table, column: Option<&Column>, write: &str) -> Entry {
-    let (mut name, mut what) = (format!("{HIDDEN}t{}_stray_{write}", table.id), table.name.clone());
-    let mut when = String::new();
-    if let Some(column) = column {
-        let value = quote(&column.name);
-        (name, what) = (format!("{name}_{}", column.id), format!("{what}.{}", column.name));
-        when = match write {
-            "INSERT" => format!("WHEN NEW.{value} IS NOT NULL"),
-            _ => format!("WHEN quote(NEW.{value}) <> quote(OLD.{value})"),
+impl Stray {
+    /// Those of `client` that no release has abandoned.
+    pub fn all(app: &App, versions @ [newest, client]: [&AppVersion; 2]) -> Result<Vec<Self>> {
+        let mut departures = app.departures([client, newest])?;
+        for version in app.between(client.version.next(), newest.version) {
+            if departures.is_empty() {
+                break;
+            }
+            let abandoned = Plan::abandoned_by(&version)?;
+            departures.retain(|it| !abandoned.contains(&it.from));
+        }
+        if departures.is_empty() {
+            return Ok(Vec::new());
+        }
+        let storage = Plan::storage_of(newest)?;
+        let rules = FormerRules::of(app, &storage, versions)?;
+        let mut entries = entries(&rules.storage, &newest.schema, &client.schema);
+        entries.extend(rules.triggers);
+        let tables = captured(&storage, [&newest.schema, &client.schema]);
+        let triggered =
+            database(&entries, &newest.schema).and_then(|it| Triggered::new(it, &tables));
+        let triggered = triggered.map_err(|error| Code::Unavailable.error(cause(&error)))?;
+
+        let mut strays = Vec::new();
+        for Departure { from, with_table, heirs } in &departures {
+            let table = client.schema.table(from.0).expect("the client has it");
+            let by = |write| triggered.by(table, write, |id| id == from.1).unwrap_or_default();
+            let [inserted, updated] =
+                [Write::Insert, Write::Update].map(|it| (it, missed(&by(it), *from, heirs)));
+            // A deleted row need not leave every table that has some of its values, such as a list of tags.
+            let deleted = with_table.then(|| by(Write::Delete)).and_then(|access| {
+                let of_table = departures.iter().filter(|it| it.from.0 == from.0);
+                let is_passed_on =
+                    of_table.flat_map(|it| it.heirs.keys()).any(|it| access.writes(it.0));
+                heirs.keys().next().copied().filter(|_| !is_passed_on)
+            });
+            for (write, heir) in [inserted, updated, (Write::Delete, deleted)] {
+                strays.extend(heir.map(|heir| Self {
+                    from: *from,
+                    write,
+                    with_table: *with_table,
+                    heir,
+                }));
+            }
+        }
+        Ok(strays)
+    }
+
+    /// Whether it gives a row of a moved table another primary key. Triggers seldom pass that on, and
+    /// clients seldom do it.
+    pub fn changes_key(&self, client: &Schema) -> bool {
+        let is_key =
+            client.table(self.from.0).is_some_and(|it| it.primary_key.contains(&self.from.1));
+        self.with_table && self.write == Write::Update && is_key
+    }
+
+    /// The trigger that refuses it. Several columns of a moved table share one for inserts or deletes.
+    fn guard(&self, client: &AppVersion) -> Entry {
+        let (table, column) = column_at(&client.schema, self.from).expect("the client has it");
+        let (write, value) = (self.write.keyword(), quote(&column.name));
+        let mut name = format!("{HIDDEN}t{}_stray_{write}", table.id);
+        let when = match self.write {
+            Write::Update => {
+                format!("WHEN NOT {}", same_value(&format!("NEW.{value}"), &format!("OLD.{value}")))
+            }
+            _ if self.with_table => String::new(),
+            _ => format!("WHEN NEW.{value} IS NOT NULL"),
         };
-    }
-    let message = literal(&format!(
-        "a later release put a copy in the place of {what}, so newer clients would never see this \
-         write of schema version {version}: update the client, or publish triggers that pass its \
-         writes on"
-    ));
-    let sql = format!(
-        "CREATE TRIGGER {name} BEFORE {write} ON {} {when} BEGIN SELECT RAISE(ABORT, {message}); END",
-        quote(&table.name)
-    );
-    let table_name = table.name.clone();
-    Entry { kind: "trigger", name, table_name, sql, table: None, columns: Vec::new() }
-}
-
-/// The original, and all that the files up to `last` have filled from it.
-fn copies(app: &App, last: Version, original: Place) -> Vec<Place> {
-    let mut places = vec![original];
-    for pair in app.steps(Version(1), last) {
-        let mut names = Vec::from_iter(places.iter().filter_map(|it| name(&pair[0].schema, *it)));
-        follow_file(&mut names, &pair[1].sql);
-        for place in names.iter().filter_map(|it| place(&pair[1].schema, it)) {
-            if !places.contains(&place) && place.1.is_some() == original.1.is_some() {
-                places.push(place);
-            }
+        if !when.is_empty() {
+            name += &format!("_{}", column.id);
         }
+        let what = name_of(&client.schema, self.from, self.with_table).unwrap_or_default();
+        let message = literal(&format!(
+            "a later release put a copy in the place of {what}, so newer clients would never see this \
+             write of schema version {}: update the client, or publish a version with --abandon-writes \
+             {what} to let such writes stay behind",
+            client.version
+        ));
+        let sql = format!(
+            "CREATE TRIGGER {name} BEFORE {write} ON {} {when} BEGIN SELECT RAISE(ABORT, {message}); END",
+            quote(&table.name)
+        );
+        let table_name = table.name.clone();
+        Entry { kind: "trigger", name, table_name, sql, table: None, columns: Vec::new() }
     }
-    places
 }
 
-fn name(schema: &Schema, (table, column): Place) -> Option<Named> {
-    let table = schema.table(table)?;
-    let column = match column {
-        Some(id) => Some(table.columns.iter().find(|it| it.id == id)?.name.clone()),
-        None => None,
-    };
-    Some((table.name.clone(), column))
+/// The triggers that refuse a client's strays.
+pub fn guards(app: &App, versions @ [_, client]: [&AppVersion; 2]) -> Result<Vec<Entry>> {
+    let guards = Stray::all(app, versions)?.into_iter().map(|it| it.guard(client));
+    Ok(BTreeMap::from_iter(guards.map(|it| (it.name.clone(), it))).into_values().collect())
 }
 
-fn place(schema: &Schema, (table, column): &Named) -> Option<Place> {
-    let table = schema.table_named(table)?;
-    match column {
-        Some(name) => Some((table.id, Some(named(table, name)?.id))),
-        None => Some((table.id, None)),
+/// An heir that triggers with this access don't fill from the column.
+fn missed(access: &Access, from: Place, heirs: &Heirs) -> Option<Place> {
+    let tables = BTreeSet::<TableId>::from_iter(heirs.keys().map(|it| it.0));
+    tables.into_iter().find_map(|table| {
+        let mut columns = heirs.iter().filter(|it| it.0.0 == table);
+        let is_set = |place: &Place| access.updates.contains(place);
+        let first = columns.clone().next().map(|it| *it.0);
+        if !access.reads.contains(&from) {
+            return first;
+        }
+        let unset = columns.clone().find(|(place, is_sure)| **is_sure && !is_set(place));
+        let unset = unset.map(|it| *it.0).or(first.filter(|_| !columns.any(|it| is_set(it.0))));
+        unset.filter(|_| !access.inserts.contains(&table))
+    })
+}
+
+fn captured(storage: &Storage, [newest, client]: [&Schema; 2]) -> Vec<Captured> {
+    let names = Names::of(client);
+    let stored = storage.tables.iter().map(|it| Captured::stored(it, &names, client.table(it.id)));
+    stored.chain(newest.tables.iter().filter(|it| it.shadow).map(Captured::from)).collect()
+}
+
+/// An empty database with a client's entries, and the virtual tables that those don't redefine.
+fn database(entries: &[Entry], newest: &Schema) -> rusqlite::Result<Connection> {
+    let connection = bounded()?;
+    for entry in entries {
+        key_guards::define_next_spelling(&connection, &entry.sql)?;
+        // A trigger that can't be made passes nothing on.
+        _ = connection.execute(&entry.sql, []);
     }
+    VirtualTable::all(newest).for_each(|it| _ = connection.execute(it.tokens.sql, []));
+    Ok(connection)
 }

@@ -44,6 +44,11 @@ pub fn spares_older_versions(app: &App, storage: &Storage, events: &[ScriptEvent
         && live.iter().rev().skip(1).all(|it| has_no_clash(&it.schema))
 }
 
+/// Whether a migration uses no rows and only adds tables, columns and indexes.
+pub fn moves_nothing(events: &[ScriptEvent]) -> bool {
+    events.iter().all(|it| !it.uses_rows() && only_adds(it))
+}
+
 fn only_adds(event: &ScriptEvent) -> bool {
     if !matches!(event.kind, ScriptEventKind::Shape { .. }) {
         return event.uses_rows();

@@ -4,6 +4,7 @@
 //! has been built with it and every live version has been tried on that database.
 
 mod additions;
+mod cascades;
 mod conversions;
 mod dropped_formulas;
 mod former_keys;
@@ -19,6 +20,7 @@ mod session;
 mod shadows;
 mod shortcut;
 mod stages;
+mod stored_formulas;
 mod storing;
 mod successors;
 mod survival;
@@ -29,7 +31,7 @@ mod twins;
 mod withdrawal;
 
 use crate::App;
-use crate::effects::Effects;
+use crate::effects::{Effects, Release};
 use crate::names::Names;
 use crate::plan::Plan;
 use crate::sql::{cause, mentions};
@@ -37,16 +39,19 @@ use crate::storage::Storage;
 pub(crate) use inheritance::{made_again, turns_keys_off};
 pub use reading::same_text;
 pub use samples::Sample;
-pub(crate) use script::scratch;
 use script::{Script, ScriptEvent, newlines};
+pub(crate) use script::{bounded, scratch};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use storing::Storing;
 use tidewater_model::schema::AppVersion;
-use tidewater_model::updates::ClusterVersion;
+use tidewater_model::updates::{ClusterVersion, Since};
 use tidewater_model::{AppId, Code, Error, Timestamp, Version};
 pub(crate) use triggers::{renames as marking_renames, spelled_out};
-pub use withdrawal::withdraw;
+pub use withdrawal::{check_may_be_staged, withdraw};
+
+const NOT_FINALIZED: &str = "writes can't be abandoned until the update of Tidewater is complete: \
+                             finalize first, with `tidewater cluster finalize`";
 
 /// What a team sends to make an app's next version.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -98,6 +103,12 @@ impl From<rusqlite::Error> for Mistake {
     }
 }
 
+impl From<Error> for Mistake {
+    fn from(error: Error) -> Self {
+        Self::new(error.message)
+    }
+}
+
 impl From<Mistake> for Error {
     fn from(mistake: Mistake) -> Self {
         Code::BadRequest.error(mistake.to_string())
@@ -144,7 +155,7 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
     }
     let oldest_live = earlier.first_standing(oldest_live);
     let sql = reading::checked_text(&migration.sql)?;
-    let plan = last.map(Plan::of).transpose().map_err(|e| Mistake::new(e.message))?;
+    let plan = last.map(Plan::of).transpose()?;
     let Plan { storage: published, mut ids, mut retypes, .. } = plan.unwrap_or_default();
     if last.is_some_and(Plan::is_earlier) {
         retypes = crate::earlier::retypes(earlier, &published);
@@ -159,7 +170,7 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
     shortcut::take(&published, &mut events, &mut rebuildings);
     let schema = events.last().map_or(&first, |event| &*event.after).clone();
     shadows::check(&first, &events, &live)?;
-    successors::check(earlier, oldest_live, &events)?;
+    stored_formulas::check(&first, &schema)?;
     let mut tests = transactions::key_tests(&first, &mut events, &rebuildings);
     tests.entry(events.len()).or_default().extend(inheritance::orphan_tests(earlier, &events)?);
     seeds::add_tests(earlier, &first, &events, &mut tests)?;
@@ -170,7 +181,12 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
     former_keys::keep_conflict_targets(previous, &published, oldest_live, &mut storage)?;
     triggers::mark(&mut storage, &schema, &live).map_err(Mistake::without_line)?;
     ids.trim(&schema);
-    let effects = Some(Effects::work_out([&published, &storage], &schema, &stages));
+    let effects = Some(Effects::work_out(&Release {
+        storages: [&published, &storage],
+        schemas: [&first, &schema],
+        stages: &stages,
+        sql: &migration.sql,
+    }));
     let (secret, shared) = (Some(migration.secret), Vec::new());
     let plan = Plan {
         storage: storage.clone(),
@@ -181,9 +197,10 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
         effects,
         shared,
         cluster_version: migration.cluster_version,
+        abandoned: None,
     };
 
-    let made = Arc::new(AppVersion {
+    let mut made = AppVersion {
         app: migration.app,
         app_name: migration.app_name.clone(),
         version,
@@ -195,9 +212,23 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
         plan: plan.encode(&schema),
         withdraws: false,
         schema,
-    });
-    let mut app = earlier.clone();
-    app.push(made);
+    };
+    let with = |made: &AppVersion| {
+        let mut app = earlier.clone();
+        app.push(Arc::new(made.clone()));
+        app
+    };
+    let mut app = with(&made);
+    cascades::check(&app)?;
+    if !migration.abandon_writes.is_empty() || !additions::moves_nothing(&events) {
+        let abandoned = Vec::from_iter(successors::abandoned(&app, migration)?);
+        if !abandoned.is_empty() {
+            let abandoned = Since::new(migration.cluster_version, abandoned);
+            let abandoned = Some(abandoned.ok_or_else(|| Mistake::new(NOT_FINALIZED))?);
+            made.plan = Plan { abandoned, ..Plan::of(&made)? }.encode(&made.schema);
+            app = with(&made);
+        }
+    }
     Ok(Compiled { app, storage, events })
 }
 

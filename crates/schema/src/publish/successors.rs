@@ -1,125 +1,114 @@
-//! Refuses to put a copy in the place of a table or column that a live version still writes. Its
-//! clients would go on writing to the original, where newer ones never look.
+//! Refuses a release that would strand a live version's writes, by moving data out of a table or
+//! column that its clients go on writing. Likewise for a withdrawal, which takes the copy away.
 //!
 //! A rebuild is no such thing, as the copy becomes the original. Nor is a copy that triggers keep up.
 
-use super::Mistake;
-use super::script::ScriptEvent;
+use super::{Migration, Mistake};
 use crate::App;
-use crate::copies::{Filled, is_followed, named};
-use crate::sql::{Tokens, mentions};
-use tidewater_model::schema::{Column, Schema};
-use tidewater_model::{ColumnId, TableId, Version};
+use crate::departures::{Place, has, is_among, name_of};
+use crate::effects::Write;
+use crate::lens::Stray;
+use std::collections::BTreeSet;
+use tidewater_model::Version;
+use tidewater_model::schema::AppVersion;
 
-/// What values may be copied into.
-#[derive(Clone, PartialEq)]
-enum Holder {
-    Table(TableId),
-    Column(TableId, ColumnId),
-    /// A table that no schema has, by its name.
-    Passing(String),
-}
-
-/// The statements that may have made a copy.
-struct History<'a> {
-    earlier: &'a App,
-    events: &'a [ScriptEvent],
-}
-
-pub fn check(earlier: &App, oldest_live: Version, events: &[ScriptEvent]) -> Result<(), Mistake> {
-    let previous = earlier.version(earlier.newest());
-    let Some((previous, last)) = previous.zip(events.last()) else { return Ok(()) };
-    let (previous, newest, history) = (&previous.schema, &*last.after, History { earlier, events });
-    let refuse = |version: Version, name: &str, advice: &str| {
-        Err(Mistake::new(format!(
-            "version {version} is live and would go on writing to the old {name}, which newer \
-             clients don't see in its copy: {advice}, or publish with --retire-before {}",
-            version.next()
-        )))
+/// The columns whose writes the app's newest version abandons, as the migration that made it asks.
+pub fn abandoned(app: &App, migration: &Migration) -> Result<BTreeSet<Place>, Mistake> {
+    let mut live = app.between(app.oldest_live(), app.newest()).rev();
+    let (Some(newest), mut abandoned) = (live.next(), BTreeSet::new()) else {
+        return Ok(BTreeSet::new());
     };
-    for version in earlier.between(oldest_live, earlier.newest()).rev() {
-        for old in version.schema.tables.iter().filter(|table| !table.shadow) {
-            let kept = newest.table(old.id);
-            if let Some(heir) = newest.table_named(&old.name).filter(|heir| heir.id != old.id) {
-                let had_name = previous.table_named(&old.name).is_some_and(|it| it.id == heir.id);
-                let pair = [old.id, heir.id].map(Holder::Table);
-                if history.puts_in_place(pair, &heir.name, had_name)
-                    && !is_followed(newest, kept, &["INSERT", "UPDATE", "DELETE"], &heir.name)
-                {
-                    let advice = "drop the old table and each copy between in the same file, or pass \
-                                  on its inserts, updates and deletes with triggers";
-                    return refuse(version.version, &old.name, advice);
-                }
-            }
-            let Some(table) = kept else { continue };
-            let is_new = |heir: &&Column| old.columns.iter().all(|known| known.id != heir.id);
-            for heir in table.columns.iter().filter(is_new) {
-                let Some(column) = named(old, &heir.name) else { continue };
-                let before = previous.table(old.id).and_then(|it| named(it, &heir.name));
-                let pair = [column.id, heir.id].map(|id| Holder::Column(old.id, id));
-                if history.puts_in_place(
-                    pair,
-                    &heir.name,
-                    before.is_some_and(|it| it.id == heir.id),
-                ) && !is_followed(newest, kept, &["INSERT", "UPDATE"], &heir.name)
-                {
-                    let advice = "change the column in place with ALTER COLUMN, or pass on its \
-                                  inserts and updates with triggers";
-                    return refuse(
-                        version.version,
-                        &format!("{}.{}", old.name, column.name),
-                        advice,
-                    );
+    let Some(previous) = live.clone().next() else { return Ok(abandoned) };
+    for client in live {
+        let mut strays = Stray::all(app, [&newest, &client])?;
+        let is_named = |it: &mut Stray| {
+            [&client, &previous]
+                .iter()
+                .any(|of| is_among(&migration.abandon_writes, &of.schema, it.from))
+        };
+        abandoned.extend(strays.extract_if(.., is_named).map(|it| it.from));
+        strays.retain(|it| !abandoned.contains(&it.from) && !it.changes_key(&client.schema));
+        if !strays.is_empty() {
+            // An app is never refused for its past. The client's lens refuses those writes instead.
+            let known = Stray::all(app, [&previous, &client])?;
+            strays
+                .retain(|it| !known.iter().any(|had| (had.from, had.write) == (it.from, it.write)));
+        }
+        if !strays.is_empty() {
+            return Err(refusal(&strays, [&newest, &client]));
+        }
+    }
+    Ok(abandoned)
+}
+
+fn refusal(strays: &[Stray], [newest, client]: [&AppVersion; 2]) -> Mistake {
+    let from =
+        names(strays.iter().filter_map(|it| name_of(&client.schema, it.from, it.with_table)));
+    let to = names(
+        strays.iter().filter_map(|it| name_of(&newest.schema, it.heir, it.heir.0 != it.from.0)),
+    );
+    let writes = BTreeSet::from_iter(strays.iter().map(|it| it.write));
+    let writes = writes.into_iter().map(|it: Write| it.keyword().to_ascii_lowercase() + "s");
+    Mistake::new(format!(
+        "version {} is live and would go on writing to the old {}, and newer clients would never see \
+         its {} in {}. Publish with --retire-before {}; or first publish the copy with triggers that \
+         pass those writes on, and drop the original in a later file; or, if the copy is only an \
+         archive, publish with {}",
+        client.version,
+        listed(&from),
+        listed(&Vec::from_iter(writes)),
+        listed(&to),
+        client.version.next(),
+        options(&from)
+    ))
+}
+
+/// Refuses to withdraw a release that made the copy of a move. Clients have written to that copy in
+/// place of the original, which would come back without their writes.
+pub fn check_withdrawal(app: &App, abandon_writes: &[String]) -> Result<(), Mistake> {
+    let release = app.last_standing_release();
+    let Some([before, taken]) = app.steps(Version(release.0 - 1), release).next() else {
+        return Ok(());
+    };
+    let (mut from, mut to) = (Vec::new(), Vec::new());
+    // A later release, which is withdrawn by now, may have completed the move.
+    for last in
+        app.versions().rev().take_while(|it| it.version >= release).filter(|it| !it.withdraws)
+    {
+        for departure in app.departures([&before, &last])? {
+            let goes = |it: &&Place| has(&taken.schema, **it) && !has(&before.schema, **it);
+            for &heir in departure.heirs.keys().filter(goes) {
+                if ![&taken, &last].iter().any(|of| is_among(abandon_writes, &of.schema, heir)) {
+                    to.extend(name_of(&taken.schema, heir, before.schema.table(heir.0).is_none()));
+                    from.extend(name_of(&before.schema, departure.from, departure.with_table));
                 }
             }
         }
     }
-    Ok(())
+    let (from, to) = (names(from), names(to));
+    if to.is_empty() {
+        return Ok(());
+    }
+    Err(Mistake::new(format!(
+        "it moved data from {0} to {1}, and what clients have since written to {1} would be lost. \
+         Correct it in a new release that copies the data back, or withdraw it with {2}",
+        listed(&from),
+        listed(&to),
+        options(&to)
+    )))
 }
 
-impl History<'_> {
-    /// Whether it is this file that leaves `heir` with both the values and the name of `old`.
-    fn puts_in_place(&self, [old, heir]: [Holder; 2], name: &str, had_name: bool) -> bool {
-        let here = || self.events.iter().filter(|event| event.uses_rows());
-        if had_name && !here().any(|event| mentions(&event.sql, name)) {
-            return false;
-        }
-        let mut holders = vec![old];
-        for version in self.earlier.between(self.earlier.first(), self.earlier.newest()) {
-            let tokens = Tokens::new(&version.sql);
-            for statement in tokens.statements() {
-                spread(&mut holders, tokens.text(statement), &version.schema);
-            }
-            holders.retain(|holder| !matches!(holder, Holder::Passing(_)));
-        }
-        let was_in_place = had_name && holders.contains(&heir);
-        here().for_each(|event| spread(&mut holders, &event.sql, &event.after));
-        holders.contains(&heir) && !was_in_place
+fn names(all: impl IntoIterator<Item = String>) -> Vec<String> {
+    BTreeSet::from_iter(all).into_iter().collect()
+}
+
+fn listed(names: &[String]) -> String {
+    match names {
+        [first @ .., last] if !first.is_empty() => format!("{} and {last}", first.join(", ")),
+        _ => names.concat(),
     }
 }
 
-/// Adds what a statement fills from any of the `holders`. The first is the original.
-fn spread(holders: &mut Vec<Holder>, sql: &str, schema: &Schema) {
-    let names = Vec::from_iter(holders.iter().filter_map(|holder| match holder {
-        Holder::Table(id) => Some(schema.table(*id)?.name.as_str()),
-        Holder::Column(table, id) => {
-            Some(&schema.table(*table)?.columns.iter().find(|it| it.id == *id)?.name)
-        }
-        Holder::Passing(name) => Some(name),
-    }));
-    let of_column =
-        if let Holder::Column(table, _) = holders[0] { schema.table(table) } else { None };
-    let mut filled = match (Filled::by(sql, &names, of_column.map(|it| &*it.name)), of_column) {
-        (Some(Filled::Table(name)), _) => vec![match (schema.table_named(&name), &holders[0]) {
-            (Some(table), Holder::Table(_)) => Holder::Table(table.id),
-            _ => Holder::Passing(name),
-        }],
-        (Some(Filled::Columns(names)), Some(table)) => {
-            let columns = names.iter().filter_map(|name| named(table, name));
-            columns.map(|column| Holder::Column(table.id, column.id)).collect()
-        }
-        _ => Vec::new(),
-    };
-    filled.retain(|holder| !holders.contains(holder));
-    holders.extend(filled);
+fn options(names: &[String]) -> String {
+    Vec::from_iter(names.iter().map(|name| format!("--abandon-writes {name}"))).join(" ")
 }

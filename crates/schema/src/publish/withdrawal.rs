@@ -4,9 +4,9 @@
 //! passes over both has next to nothing to do, and one that took the withdrawn version is reshaped as
 //! between any two storages. What that version dropped is still stored, since the one before knows it.
 
-use super::{Migration, Mistake, compile, returning_parents};
+use super::{Migration, Mistake, compile, returning_parents, successors};
 use crate::App;
-use crate::effects::Effects;
+use crate::effects::{Effects, Release};
 use crate::keys::ForeignKey;
 use crate::names::Names;
 use crate::plan::{Action, Plan, PlanStep, Stage, StatementSettings};
@@ -26,13 +26,22 @@ pub fn withdraw(
     published_at: Timestamp,
     abandon_writes: &[String],
 ) -> Result<App, Mistake> {
+    let app = withdrawn(earlier, published_at)?;
+    successors::check_withdrawal(earlier, abandon_writes).map(|()| app)
+}
+
+/// A stage must be able to end in a withdrawal, if need be by abandoning writes.
+pub fn check_may_be_staged(app: &App) -> Result<(), Mistake> {
+    withdrawn(app, Timestamp::default()).map(drop)
+}
+
+fn withdrawn(earlier: &App, published_at: Timestamp) -> Result<App, Mistake> {
     let release = earlier.last_standing_release();
     // If later ones have been withdrawn, this has the release's schema, and stores what they left.
     let last = earlier.version(earlier.newest()).filter(|_| release > Version(1));
     let last = last.ok_or_else(|| Mistake::new("there is no earlier version to go back to"))?;
     let before = Version(release.0 - 1);
-    let plan_of = |it: &AppVersion| Plan::of(it).map_err(|error| Mistake::new(error.message));
-    let taken = plan_of(&last)?;
+    let taken = Plan::of(&last)?;
     let nothing = Migration {
         app: last.app,
         app_name: last.app_name.clone(),
@@ -40,7 +49,7 @@ pub fn withdraw(
         // A lock that a pause has kept from some databases goes with its version.
         locked: earlier.rollout().is_none_or(|it| !it.holds_back()).then_some(last.locked),
         retire_before: Some(last.oldest_live.min(release)),
-        abandon_writes: abandon_writes.to_vec(),
+        abandon_writes: Vec::new(),
         published_at,
         // It runs no statement that could draw from this.
         secret: [0; 32],
@@ -48,17 +57,15 @@ pub fn withdraw(
     };
     let instead = compile(&earlier.up_to(before), &nothing)?.app;
     let instead = instead.version(release).expect("it was just added");
-    let mut plan = plan_of(&instead)?;
+    let mut plan = Plan::of(&instead)?;
 
     check_virtual_tables(&instead.schema, &last.schema)?;
     check_still_stored(&plan.storage, &Names::of(&instead.schema), &taken.storage)?;
-    if last.oldest_live > before {
-        check_still_counted(&plan.storage, &Names::of(&instead.schema), &taken.storage)?;
-    }
+    check_still_counted(&plan.storage, &Names::of(&instead.schema), &taken.storage)?;
     keep_as_written(&mut plan.storage, &taken.storage);
     plan.ids.add(&taken.ids);
     plan.ids.trim(&instead.schema);
-    let effects = earlier.effects(release).map_err(|error| Mistake::new(error.message))?;
+    let effects = earlier.effects(release)?;
     let (schemas, storages) = ([&last.schema, &instead.schema], [&taken.storage, &plan.storage]);
     let tests = returning_parents::tests(earlier, schemas, storages, &effects);
     plan.stages.extend(stage(&last.schema, &taken.storage, tests));
@@ -69,8 +76,8 @@ pub fn withdraw(
         &instead.schema,
         &plan.storage,
     ));
-    plan.effects =
-        Some(Effects::work_out([&taken.storage, &plan.storage], &instead.schema, &plan.stages));
+    let step_back = Release { storages, schemas, stages: &plan.stages, sql: &instead.sql };
+    plan.effects = Some(Effects::work_out(&step_back));
 
     let version = last.version.next();
     let mut app = earlier.clone();
@@ -121,8 +128,7 @@ fn check_still_counted(wanted: &Storage, names: &Names, taken: &Storage) -> Resu
     match counted.find(|table| taken.table(table.id).is_some_and(|it| it.counters.is_empty())) {
         None => Ok(()),
         Some(table) => Err(Mistake::new(format!(
-            "it takes AUTOINCREMENT from {} and retires every version that had it, so its counter \
-             is gone",
+            "it takes AUTOINCREMENT from {}, so its counter is gone and used ids would be given again",
             names.table(table.id)
         ))),
     }

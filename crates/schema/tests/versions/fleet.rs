@@ -2,6 +2,7 @@
 
 use rusqlite::Connection;
 use std::sync::Arc;
+use tidewater_formats::cluster::Spoken;
 use tidewater_model::{Timestamp, Value, Version};
 use tidewater_schema::{App, Failure, Inputs, Migration, Mistake, from_sqlite, publish, upgrade};
 use tidewater_stock::{Rows, Stock};
@@ -25,7 +26,18 @@ impl Fleet {
     }
 
     pub fn try_publish(&mut self, sql: &str, retire_before: Option<u32>) -> Result<(), Mistake> {
+        self.try_abandoning(sql, retire_before, &[])
+    }
+
+    pub fn try_abandoning(
+        &mut self,
+        sql: &str,
+        retire_before: Option<u32>,
+        names: &[&str],
+    ) -> Result<(), Mistake> {
         let migration = Migration {
+            abandon_writes: names.iter().map(|it| it.to_string()).collect(),
+            cluster_version: Spoken::BUILT.newest,
             app_name: "app".into(),
             sql: sql.into(),
             retire_before: retire_before.map(Version),
@@ -42,6 +54,11 @@ impl Fleet {
     #[track_caller]
     pub fn publish(&mut self, sql: &str) {
         self.try_publish(sql, None).unwrap();
+    }
+
+    #[track_caller]
+    pub fn publish_abandoning(&mut self, sql: &str, name: &str) {
+        self.try_abandoning(sql, None, &[name]).unwrap();
     }
 
     #[track_caller]

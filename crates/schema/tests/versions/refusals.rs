@@ -138,7 +138,7 @@ fn a_refilled_table_keeps_the_old_ones_children_only_with_keys_from_a_copy_of_it
         fleet.sql(1, "INSERT INTO jobs VALUES (1, ''), (2, '')");
         fleet.sql(1, "INSERT INTO leads SELECT * FROM jobs");
         fleet.sql(1, "INSERT INTO parts VALUES (1), (2)");
-        fleet.publish(earlier);
+        fleet.publish_abandoning(earlier, "jobs");
         fleet.try_publish(&file, Some(3)).unwrap();
         let failure = fleet.upgrade().err().map(|failure| failure.cause);
         assert_eq!(

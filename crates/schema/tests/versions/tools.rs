@@ -85,9 +85,10 @@ fn django_renames_models_and_their_tables_of_links() {
 fn a_copy_that_is_no_rename_is_a_risk_to_older_clients() {
     let mut fleet = Fleet::new("CREATE TABLE jobs(id INTEGER PRIMARY KEY, done)");
     fleet.sql(1, "INSERT INTO jobs VALUES (1, 0), (2, 1)");
-    fleet.publish(
+    fleet.publish_abandoning(
         "CREATE TABLE archive(id INTEGER PRIMARY KEY, done);
          INSERT INTO archive SELECT * FROM jobs WHERE done; DROP TABLE jobs",
+        "jobs",
     );
     assert_eq!(fleet.sql(1, "SELECT id FROM jobs"), "1 2");
     let outlooks = tidewater_schema::outlooks(&fleet.app, Version(1)).unwrap();
@@ -101,7 +102,10 @@ fn only_a_whole_copy_into_a_twin_is_a_rename() {
     let is_rename = |beside: &str, definition: &str, copy: &str, after: &str| {
         let mut fleet =
             Fleet::new(&format!("CREATE TABLE t(id INTEGER PRIMARY KEY, a, b); {beside}"));
-        fleet.publish(&format!("CREATE TABLE n{definition}; {copy}; DROP TABLE t; {after}"));
+        fleet.publish_abandoning(
+            &format!("CREATE TABLE n{definition}; {copy}; DROP TABLE t; {after}"),
+            "t",
+        );
         fleet.sql(1, "INSERT INTO t VALUES (7, 7, 7)");
         fleet.sql(2, "SELECT count(*) FROM n WHERE id = 7") == "1"
     };

@@ -174,10 +174,10 @@ fn a_withdrawal_gives_children_back_only_to_the_same_parents() {
     ] {
         let mut fleet = Fleet::new(&format!("{PARENT} CREATE TABLE c(a REFERENCES t)"));
         fleet.sql(1, "INSERT INTO t VALUES (1, 'North'), (2, 'East')");
-        fleet.publish(&file);
+        fleet.publish_abandoning(&file, "t");
         fleet.sql(2, write);
         fleet.sql(2, "INSERT INTO c VALUES (1)");
-        fleet.withdraw();
+        fleet.app = withdraw(&fleet.app, Timestamp::default(), &["u".into()]).unwrap();
         if !is_same {
             assert!(fleet.upgrade().expect_err(&file).cause.contains("other rows of the t"));
             fleet.connection.execute_batch("UPDATE c SET a = NULL").unwrap();

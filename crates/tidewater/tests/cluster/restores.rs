@@ -497,7 +497,8 @@ fn a_release_that_indexes_a_column_and_then_renames_or_drops_it_can_be_left_out(
             "UPDATE jobs SET cost = NULL; CREATE VIRTUAL TABLE found USING fts5(body);
              INSERT INTO found(rowid, body) SELECT id, title FROM jobs; {end}"
         );
-        client.publish(&name, 2, &release).unwrap();
+        let body = json!({"sql": release, "abandon_writes": ["jobs"]});
+        client.put(&format!("/v1/apps/{name}/versions/2"), body).unwrap();
         printed(&cluster, &["db", "restore", &name, &moment, "--without-release", "2"]);
         let table = if end.ends_with("tasks") { "tasks" } else { "jobs" };
         let read = format!("SELECT body, cost FROM found('pump') JOIN {table} ON id = found.rowid");

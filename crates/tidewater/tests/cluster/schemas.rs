@@ -30,12 +30,13 @@ fn the_manuals_example_does_what_it_says() {
     let (cluster, folder) = (cluster(1), tempfile::tempdir().unwrap());
     let page = std::fs::read_to_string(repository().join("docs/schema-changes.md")).unwrap();
     let squeezed = |text: &str| text.split_whitespace().collect::<Vec<_>>().join(" ");
-    std::fs::create_dir(folder.path().join("migrations")).unwrap();
     for block in page.split("```").skip(1).step_by(2) {
         if let Some((file, sql)) =
             block.strip_prefix("sql\n-- ").and_then(|rest| rest.split_once('\n'))
         {
-            std::fs::write(folder.path().join(file), sql).unwrap();
+            let file = folder.path().join(file);
+            std::fs::create_dir_all(file.parent().unwrap()).unwrap();
+            std::fs::write(file, sql).unwrap();
         }
         for step in block.split("\n$ tidewater ").skip(1) {
             let (arguments, expected) = step.split_once('\n').unwrap_or((step, ""));

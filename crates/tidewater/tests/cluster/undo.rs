@@ -26,7 +26,9 @@ impl Workspace {
 
     fn publish(&self, sql: &str) {
         self.version.update(|it| it + 1);
-        self.client.persistently(|it| it.publish(self.name, self.version.get(), sql)).unwrap();
+        let path = format!("/v1/apps/{}/versions/{}", self.name, self.version.get());
+        let body = json!({"sql": sql, "abandon_writes": ["jobs"]});
+        self.client.persistently(|it| it.put(&path, body.clone())).unwrap();
     }
 
     fn release(&self, sql: &str) {

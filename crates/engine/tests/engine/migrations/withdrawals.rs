@@ -15,7 +15,8 @@ impl Pair {
     }
 
     fn withdraw(&mut self) {
-        let app = self.home.engine.withdraw(&self.app, Timestamp::default(), &[]).unwrap();
+        let app =
+            self.home.engine.withdraw(&self.app, Timestamp::default(), &["t".into()]).unwrap();
         crate::images::assert_same_as_a_replay(&app);
         self.follow(&app);
     }

@@ -1,0 +1,164 @@
+//! The columns of an older version whose values later releases have moved elsewhere.
+//!
+//! A copy becomes a move once the original is out of use: it is dropped, its name goes to the copy, or a
+//! foreign key is pointed from it to the copy. Until then the copy may be just a backup.
+
+use crate::App;
+use crate::copies::named;
+use crate::effects::{Effects, Flow, Lineage};
+use crate::keys::ForeignKey;
+use crate::plan::Plan;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+use tidewater_model::schema::{AppVersion, Column, Schema, Table};
+use tidewater_model::{ColumnId, Result, TableId, Version};
+
+/// A column, with its table.
+pub type Place = (TableId, ColumnId);
+
+/// The columns that may hold some values, each with whether it is known to.
+pub type Heirs = BTreeMap<Place, bool>;
+
+pub struct Departure {
+    pub from: Place,
+    /// Whether the whole table is out of use, and not just this column.
+    pub with_table: bool,
+    /// All of them are in the newest version.
+    pub heirs: Heirs,
+}
+
+impl App {
+    /// The columns of `client` that the releases after it, up to `newest`, have moved.
+    pub(crate) fn departures(&self, [client, newest]: [&AppVersion; 2]) -> Result<Vec<Departure>> {
+        let releases = self.path(client.version, newest.version);
+        let releases = Vec::from_iter(releases.filter(|it| self.changes_rows(*it)));
+        if releases.is_empty() {
+            return Ok(Vec::new());
+        }
+        let repointed = repointed_keys([client, newest])?;
+        let mut tracer =
+            Tracer { app: self, releases, newest: &newest.schema, lineages: BTreeMap::new() };
+        let mut departures = Vec::new();
+        for table in client.schema.tables.iter().filter(|it| !it.shadow) {
+            let kept = newest.schema.table(table.id);
+            let namesake = newest.schema.table_named(&table.name).map(|it| it.id);
+            let parents = repointed.iter().filter(|it| it[0] == table.id).map(|it| it[1]);
+            let successors = Vec::from_iter(parents.chain(namesake.filter(|it| *it != table.id)));
+            for column in table.columns.iter().filter(|it| it.generated.is_none()) {
+                let from = (table.id, column.id);
+                let is_dropped = !has(&newest.schema, from);
+                let namesake = kept.and_then(|it| named(it, &column.name));
+                let namesake = namesake.map(|it| (table.id, it.id)).filter(|it| *it != from);
+                if !is_dropped && successors.is_empty() && namesake.is_none() {
+                    continue;
+                }
+                let mut heirs = tracer.heirs(from, client.version)?;
+                heirs.retain(|it, _| {
+                    is_dropped || successors.contains(&it.0) || Some(*it) == namesake
+                });
+                let with_table =
+                    kept.is_none() || heirs.keys().any(|it| successors.contains(&it.0));
+                departures.extend((!heirs.is_empty()).then_some(Departure {
+                    from,
+                    with_table,
+                    heirs,
+                }));
+            }
+        }
+        Ok(departures)
+    }
+}
+
+pub fn column_at(schema: &Schema, (table, column): Place) -> Option<(&Table, &Column)> {
+    let table = schema.table(table)?;
+    Some((table, table.columns.iter().find(|it| it.id == column)?))
+}
+
+pub fn has(schema: &Schema, place: Place) -> bool {
+    column_at(schema, place).is_some()
+}
+
+/// The name by which `--abandon-writes` knows a column, or with `is_table` its table.
+pub fn name_of(schema: &Schema, place: Place, is_table: bool) -> Option<String> {
+    let (table, column) = column_at(schema, place)?;
+    Some(if is_table { table.name.clone() } else { format!("{}.{}", table.name, column.name) })
+}
+
+/// Whether one of the names is that of the column or of its table.
+pub fn is_among(names: &[String], schema: &Schema, place: Place) -> bool {
+    let mut own = [true, false].into_iter().filter_map(|it| name_of(schema, place, it));
+    own.any(|own| names.iter().any(|name| name.eq_ignore_ascii_case(&own)))
+}
+
+/// The old and the new parent of each foreign key that has been given another parent table.
+fn repointed_keys(versions: [&AppVersion; 2]) -> Result<Vec<[TableId; 2]>> {
+    let [old, new] =
+        versions.map(|it| Plan::storage_of(it).map(|it| Vec::from_iter(ForeignKey::all(&it))));
+    let (old, new) = (old?, new?);
+    let mut pairs = Vec::new();
+    for was in old.iter().filter(|was| !new.iter().any(|it| it.joins_as(was))) {
+        let same = new.iter().filter(|it| (it.child, &it.columns) == (was.child, &was.columns));
+        pairs.extend(same.filter(|it| it.parent != was.parent).map(|it| [was.parent, it.parent]));
+    }
+    Ok(pairs)
+}
+
+struct Tracer<'a> {
+    app: &'a App,
+    /// The versions whose migrations use rows, in order.
+    releases: Vec<Version>,
+    newest: &'a Schema,
+    lineages: BTreeMap<(Version, TableId), Lineage>,
+}
+
+impl Tracer<'_> {
+    /// Where the releases after this version take a column's values. A copy that is dropped in its
+    /// turn passes them on. One that stays is an ordinary column, whatever is later computed from it.
+    fn heirs(&mut self, from: Place, after: Version) -> Result<Heirs> {
+        let (mut heirs, mut holders) = (Heirs::new(), Heirs::from([(from, true)]));
+        for version in self.releases.clone().into_iter().filter(|it| *it > after) {
+            let effects = self.app.effects(version)?;
+            for (holder, is_sure) in holders.clone() {
+                for (copy, is_known) in self.copies(version, &effects, holder)? {
+                    let found = if has(self.newest, copy) { &mut heirs } else { &mut holders };
+                    *found.entry(copy).or_default() |= is_sure && is_known;
+                }
+            }
+        }
+        heirs.remove(&from);
+        Ok(heirs)
+    }
+
+    /// The columns that one release may fill from this one.
+    fn copies(&mut self, version: Version, effects: &Effects, from: Place) -> Result<Heirs> {
+        let mut copies = Heirs::new();
+        let pair =
+            effects.reads(from).then(|| self.app.steps(Version(version.0 - 1), version).next());
+        let Some([before, after]): Option<[Arc<AppVersion>; 2]> = pair.flatten() else {
+            return Ok(copies);
+        };
+        let lineage = match self.lineages.entry((version, from.0)) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(room) => room.insert(Lineage::of_statements(&after, from.0)?),
+        };
+        let mut flow = Flow { table: from.0, columns: Some(vec![from.1]), ..Flow::default() };
+        flow.follow(effects, &before.schema, lineage);
+        for table in after.schema.tables.iter().filter(|it| it.is_visible() && flow.reaches(it.id))
+        {
+            for column in table.columns.iter().filter(|it| it.generated.is_none()) {
+                let place = (table.id, column.id);
+                let is_known = lineage.inputs(table.id, column.id).map(|it| it.contains(&from.1));
+                // A rebuild gives the columns that the table keeps their own values.
+                let stays =
+                    table.id == from.0 && effects.copies(table.id) && has(&before.schema, place);
+                let is_inserted = flow.inserts.contains(&table.id) && is_known.unwrap_or(!stays);
+                let is_set = flow.updates.contains(&place) && is_known != Some(false);
+                if place != from && (is_inserted || is_set) {
+                    copies.insert(place, is_known.is_some());
+                }
+            }
+        }
+        Ok(copies)
+    }
+}
