@@ -54,13 +54,7 @@ OPEN_BUGS = {
     "streams/stop_balancer_takes_half_as_many_listeners": "of 2100 listeners were served",
     "streams/stop_listener_cannot_resume_at_an_edge_that_restarted_while_cut_off": "UNAVAILABLE",
     "streams/stop_plain_lsn_is_refused_for_good_once_a_namesake_is_written_off": "status 410",
-    "sync/loss_change_of_key_in_an_old_file_vanishes": "['unfinalized', 'pulling']",
-    "sync/loss_finalized_cluster_still_changes_another_row_of_a_table_with_no_key": "no error",
-    "sync/loss_first_pull_after_the_update_moves_an_edit_between_two_older_versions": "555",
-    "sync/loss_upsert_of_an_old_file_still_deletes_children": "['unfinalized', 'keyless']",
-    "sync/slow_insert_reads_the_table_beside_a_partial_index_with_a_collation": "300 inserts took",
     "sync/slow_third_replica_downloads_everything_beside_two_on_slow_links": "where a slow one took",
-    "sync/stop_pull_of_many_edits_of_rows_with_no_key_is_slow": "the pulls took",
     "sync/wrong_sync_after_one_that_broke_at_its_fifth_request_brings_nothing": "reads [[4]]",
 }
 

@@ -18,7 +18,6 @@ use tidewater_schema::sql::affinity::{Affinity, allowed_classes};
 use tidewater_schema::sql::definition::TableDefinition;
 use tidewater_schema::sql::{Tokens, commas, literal, quote, rowid_name, same_value, target};
 use tidewater_schema::{HIDDEN, counter_names, from_sqlite, sequence_table, to_sqlite};
-use tidewater_sync::NEW_COLUMNS;
 
 const AS_WRITTEN: &str = "tidewater_as_written";
 
@@ -54,7 +53,7 @@ pub fn write(
     Export { counters, ..Export::new(shared, schemas.iter().collect(), retyped, fill) }.write()
 }
 
-/// The file has [`NEW_COLUMNS`], then these schemas and nothing else, and blank free pages.
+/// The file has these schemas and nothing else, and blank free pages.
 pub fn write_to_sync(
     shared: &Shared,
     schemas: &[Schema],
@@ -95,8 +94,7 @@ impl<'a> Export<'a> {
     fn attempt(&mut self) -> Result<Option<NamedTempFile>> {
         let (file, out) = open(self.shared)?;
         if self.is_to_sync {
-            let begin = format!("PRAGMA secure_delete = ON; CREATE TABLE {NEW_COLUMNS}(digests)");
-            out.execute_batch(&begin).map_err(failed)?;
+            out.execute_batch("PRAGMA secure_delete = ON").map_err(failed)?;
         }
         for (place, schema) in self.schemas.iter().enumerate() {
             let mut schema = (*schema).clone();

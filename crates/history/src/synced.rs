@@ -38,7 +38,7 @@ fn write(shared: &Shared, subject: &Subject, database: &Database) -> Result<Expo
         Some(seen) => {
             let (seen, newest) = (&seen.schema, version(database.version)?);
             let own = own_views_for(seen, &newest.schema, &own_schema).map_err(failed)?;
-            let app = as_shown(seen, &newest.schema, subject.features)?;
+            let app = as_shown(seen, &newest.schema)?;
             (Some(app), own, Retyped::in_schema(&newest, seen)?)
         }
         None => (None, (*own_schema).clone(), Retyped::default()),
@@ -46,12 +46,7 @@ fn write(shared: &Shared, subject: &Subject, database: &Database) -> Result<Expo
     let schemas = || app_schema.iter().chain([&shown_own]);
     let tables = schemas().flat_map(|it| &it.tables).map(|it| it.id).chain([TableId::SEQUENCE]);
     wait(shared.fetch_ahead(database, None, &Vec::from_iter(tables)));
-    let mut shape = Shape::new(
-        subject.features,
-        (subject.db, subject.version),
-        app_schema.as_ref(),
-        &own_schema,
-    );
+    let mut shape = Shape::new(subject.features, app_schema.as_ref());
     let loading = Cell::new(TableId::SEQUENCE);
     let file = loop {
         let schemas = Vec::from_iter(schemas().map(|it| shape.of(it)));

@@ -141,7 +141,7 @@ impl<'a> Event<'a> {
 fn is_shown(table: &Table) -> bool {
     table.is_visible()
         && table.id != tidewater_model::TableId::SEQUENCE
-        && table.name != tidewater_model::schema::SYNC_CURSORS
+        && !tidewater_model::schema::is_sync_table(&table.name)
 }
 
 /// SQLite lets many rows have a primary key with a NULL in it.

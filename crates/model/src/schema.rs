@@ -6,16 +6,26 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_formats::stored::PLAN;
 
-/// The own table in which Turso's sync clients note how far they have pushed, and how they make it.
+/// The own table in which a home notes what it has applied of each phone's writes.
+pub const SYNC_WRITERS: &str = "tidewater_sync_writers";
+pub const CREATE_SYNC_WRITERS: &str = "CREATE TABLE IF NOT EXISTS tidewater_sync_writers \
+    (writer TEXT, first INTEGER, last INTEGER, rejection TEXT, PRIMARY KEY (writer, first)) \
+    WITHOUT ROWID";
+/// The own table in which Turso's sync clients noted how far they had pushed, up to 0.4.1.
 pub const SYNC_CURSORS: &str = "turso_sync_last_change_id";
-pub const CREATE_SYNC_CURSORS: &str = "CREATE TABLE IF NOT EXISTS turso_sync_last_change_id \
+const CREATE_SYNC_CURSORS: &str = "CREATE TABLE IF NOT EXISTS turso_sync_last_change_id \
     (client_id TEXT PRIMARY KEY, pull_gen INTEGER, change_id INTEGER)";
 
-/// Whether it is that statement, as the clients spell it or as SQLite stores it.
-pub fn creates_sync_cursors(sql: &str) -> bool {
+/// Whether it is one of those two. Restores leave them alone, and listeners and phones don't get them.
+pub fn is_sync_table(name: &str) -> bool {
+    [SYNC_WRITERS, SYNC_CURSORS].contains(&name)
+}
+
+/// Whether it makes one of them, as it is spelled here or as SQLite stores it.
+pub fn creates_sync_table(sql: &str) -> bool {
     let stored = sql.strip_prefix("CREATE TABLE ");
-    sql == CREATE_SYNC_CURSORS
-        || stored == CREATE_SYNC_CURSORS.strip_prefix("CREATE TABLE IF NOT EXISTS ")
+    let is_it = |it: &&str| sql == *it || stored == it.strip_prefix("CREATE TABLE IF NOT EXISTS ");
+    [CREATE_SYNC_WRITERS, CREATE_SYNC_CURSORS].iter().any(is_it)
 }
 
 /// The schema of one app version, or a database's own additions to it.

@@ -16,6 +16,7 @@ mod flaws;
 pub mod following;
 mod formulas;
 mod keys;
+mod later_releases;
 mod lens;
 mod moves;
 mod names;
@@ -44,6 +45,7 @@ pub use counter_names::counter_names;
 pub use describe::{COUNTERS, OwnSchema, from_sqlite, making_counters, sequence_table, to_sqlite};
 pub use effects::{Access, Effects, Flow, GivenRowids, Lineage, Tables, Touch, rehearse};
 pub use keys::{DroppedKey, Fate, Fates, LooseKey};
+pub use later_releases::LaterReleases;
 pub use lens::{Captured, CapturedColumn, Lens};
 pub use moves::Move;
 pub use names::HIDDEN;
@@ -54,7 +56,7 @@ pub use publish::{
     withdraw,
 };
 pub use report::{Outlook, outlooks};
-pub use retyping::{generating_clauses, hidden_columns, retyped_columns};
+pub use retyping::{generating_clauses, hidden_columns, retyped_columns, retyped_columns_in};
 pub use rollout::{PAUSED_WITHDRAWALS, not_rolled_out};
 pub use tidewater_sqlite::giving_stored;
 pub use upgrade::{

@@ -12,7 +12,7 @@ use crate::sql::quote;
 use crate::sql::type_tests::converting;
 use crate::storage::{Clause, Storage, StoredColumn, StoredTable};
 use tidewater_model::schema::{AppVersion, Column, Table};
-use tidewater_model::{ColumnId, Result};
+use tidewater_model::{ColumnId, Result, TableId};
 
 const STAMP: &str = " /*__tw_";
 
@@ -45,6 +45,13 @@ fn is_unstamped(column: &StoredColumn) -> bool {
 /// Whether a database's `sqlite_schema` may be from before retyped columns were marked.
 pub fn may_lack_marks(storage: &Storage) -> bool {
     storage.tables.iter().flat_map(|table| &table.columns).any(is_unstamped)
+}
+
+/// The retyped columns of all the tables that a home at this version stores.
+pub fn retyped_columns_in(version: &AppVersion) -> Result<Vec<(TableId, ColumnId)>> {
+    let tables = Plan::storage_of(version)?.tables;
+    let columns = tables.iter().flat_map(|table| table.columns.iter().map(|it| (table.id, it)));
+    Ok(columns.filter(|it| it.1.retyped).map(|(table, column)| (table, column.id)).collect())
 }
 
 /// Each retyped column of one of a version's tables, with the type that its clients' SQLite has.

@@ -43,7 +43,7 @@ pub(crate) struct Revision {
 /// Each LSN is one that the copy must have reached first.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Call {
-    /// Replies `Delta`, for a file at this revision.
+    /// An edge of 0.4.1 asks this for Turso's clients, and is refused.
     Since(Lsn, Option<Revision>),
     /// Replies `Delta` or `Generation`, for a file of libSQL's.
     Frames { lsn: Lsn, generation: u32, frame: u32 },

@@ -3,7 +3,7 @@
 use crate::calls::{Call, PAGES_AT_ONCE, Reply, Revision};
 use crate::connections::Connections;
 use crate::generations::{self, Generations, Next};
-use crate::keeper::{Current, Demand, Keeper, RETRY_TIME, State};
+use crate::keeper::{Current, Demand, Keeper, State};
 use crate::pages::{OPEN_FILES, Pages};
 use crate::{Shape, Subject, blocking, failed};
 use futures::future::BoxFuture;
@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tempfile::NamedTempFile;
 use tidewater_catalog::Router;
@@ -57,17 +56,12 @@ pub struct Sources {
     pub exporter: Exporter,
     /// Nothing in it outlives the process.
     pub folder: PathBuf,
-    pub has_left_out_notes: AtomicBool,
     pub connections: Connections,
     router: Router,
     live: OnceCell<Live>,
 }
 
 impl Sources {
-    pub fn may_roll_back(&self) -> bool {
-        crate::may_roll_back(&self.router)
-    }
-
     /// Its threads start with the first copy.
     pub async fn live(&self) -> Result<&Live> {
         self.live.get_or_try_init(async || Live::start(self.router.clone()).map_err(failed)).await
@@ -104,12 +98,10 @@ pub fn start(router: Router, exporter: Exporter) -> std::io::Result<()> {
         std::fs::remove_dir_all(&folder)?;
     }
     std::fs::create_dir_all(&folder)?;
-    let (has_left_out_notes, connections, live) = Default::default();
-    let sources =
-        Arc::new(Sources { exporter, folder, has_left_out_notes, connections, router, live });
+    let (connections, live) = Default::default();
+    let sources = Arc::new(Sources { exporter, folder, connections, router, live });
     let copies = Arc::new(Copies { sources, all: Mutex::default(), has_grown: Notify::new() });
     tokio::spawn(copies.clone().keep_tidy());
-    tokio::spawn(copies.clone().await_version_3());
     net.answer_while_awaited(Service::Sync, CALLS_IN_FLIGHT, move |_, (subject, call)| {
         copies.clone().answer(subject, call)
     });
@@ -119,9 +111,7 @@ pub fn start(router: Router, exporter: Exporter) -> std::io::Result<()> {
 impl Copies {
     async fn answer(self: Arc<Self>, subject: Subject, call: Call) -> Result<Reply> {
         let reply = match call {
-            Call::Since(lsn, held) => {
-                Reply::Delta(self.reach(&subject, lsn).await?.with(|copy| copy.since(held))?)
-            }
+            Call::Since(..) => return Err(crate::turso::refusal()),
             Call::Frames { lsn, generation, frame } => {
                 let kept = self.reach(&subject, lsn).await?;
                 self.frames(&kept, subject.db, (generation, frame)).await?
@@ -218,16 +208,6 @@ impl Copies {
             self.all.lock().retain(|_, it| !Arc::ptr_eq(it, &kept));
         }
         Ok(Reply::Pages(pages?.into()))
-    }
-
-    /// Copies from before that version take no notes, so they go.
-    async fn await_version_3(self: Arc<Self>) {
-        while self.sources.may_roll_back() {
-            sleep(RETRY_TIME).await;
-        }
-        if self.sources.has_left_out_notes.load(Relaxed) {
-            self.all.lock().retain(|subject, _| !subject.features.pushes());
-        }
     }
 
     async fn keep_tidy(self: Arc<Self>) {

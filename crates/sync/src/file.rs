@@ -1,9 +1,8 @@
 //! A copy's SQLite file, which takes a database's records. All of this blocks.
 
 use crate::calls::PAGES_AT_ONCE;
-use crate::cursor::{TRAIL_PREFIX, is_trail};
 use crate::pages::{Pages, file_in};
-use crate::{Export, Shape, as_shown, failed, notes};
+use crate::{Export, Shape, as_shown, failed};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, params_from_iter};
 use std::collections::HashMap;
@@ -14,7 +13,7 @@ use std::sync::Arc;
 use tempfile::TempDir;
 use tidewater_live::{RowChange, Transaction};
 use tidewater_model::changes::{Key, Op};
-use tidewater_model::schema::{SYNC_CURSORS, Schema, Table};
+use tidewater_model::schema::{Schema, Table};
 use tidewater_model::{Result, TableId, Value, ValueRef, Version};
 use tidewater_schema::sql::quote;
 use tidewater_schema::to_sqlite;
@@ -47,7 +46,7 @@ impl CopyFile {
         let Export { file, shape, app_schema, version, own_schema, .. } = export;
         let folder = TempDir::new_in(within).map_err(failed)?;
         file.persist(file_in(&folder)).map_err(failed)?;
-        finish(&Connection::open(file_in(&folder)).map_err(failed)?, &shape).map_err(failed)?;
+        finish(&Connection::open(file_in(&folder)).map_err(failed)?).map_err(failed)?;
         let own_schema = shape.of(&own_schema);
         let (shown, app_columns, tables) =
             (digest(&app_schema), columns(&app_schema), HashMap::new());
@@ -126,15 +125,14 @@ impl Contents {
         counters.iter().try_for_each(|it| set_counter(connection, it))
     }
 
-    /// Only new tables are followed. A copy that takes notes has that of cursors from the start.
+    /// Only new tables are followed.
     fn follow_schema(&mut self, connection: &Connection, transaction: &Transaction) -> Result<()> {
         let record = transaction.record();
         let is_upgrade = std::mem::replace(&mut self.version, record.version) != record.version;
         if is_upgrade && transaction.changes().next().is_some() {
             return Err(failed("an upgrade has changed rows, and perhaps their keys"));
         }
-        let shown =
-            || as_shown(&transaction.schema, &transaction.stored_schema, self.shape.features);
+        let shown = || as_shown(&transaction.schema, &transaction.stored_schema);
         if is_upgrade && digest(&shown()?) != self.shown {
             return Err(failed("an upgrade has changed what all versions share"));
         }
@@ -146,11 +144,7 @@ impl Contents {
             return Err(failed("the database's own schema has changed"));
         }
         for table in new.tables.iter().filter(|it| old.table(it.id).is_none()) {
-            if table.name == SYNC_CURSORS && self.shape.takes_notes {
-                continue;
-            }
             connection.execute_batch(&table.sql).map_err(failed)?;
-            notes::add_to_new_table(connection, &self.shape, &table.name).map_err(failed)?;
         }
         self.own_schema = new;
         Ok(())
@@ -181,7 +175,7 @@ impl Contents {
             connection.prepare_cached(&sql).and_then(|mut it| it.execute(values)).map_err(failed)
         };
         let key = sql.key_of(&row);
-        if change.op == Op::Delete || is_trail(&table.name, row.get(1).copied()) {
+        if change.op == Op::Delete {
             return run(sql.delete(), &key).map(drop);
         }
         let owned_key = Vec::from_iter(key.iter().map(|it| it.to_value()));
@@ -203,9 +197,8 @@ impl Contents {
     }
 }
 
-/// Takes out of an export the trails of pushes, and the counters and views of tables that it lacks.
-/// It then has it take notes.
-fn finish(file: &Connection, shape: &Shape) -> rusqlite::Result<()> {
+/// Takes out of an export the counters and views of tables that it lacks.
+fn finish(file: &Connection) -> rusqlite::Result<()> {
     // A client notices another copy's schema by this number.
     let cookie = rand::random_range(1..1 << 30);
     file.execute_batch(&format!(
@@ -215,11 +208,6 @@ fn finish(file: &Connection, shape: &Shape) -> rusqlite::Result<()> {
         let of_others = "name NOT IN (SELECT name FROM sqlite_schema)";
         file.execute_batch(&format!("DELETE FROM sqlite_sequence WHERE {of_others}"))?;
     }
-    if file.table_exists(None, SYNC_CURSORS)? {
-        file.execute_batch(&format!(
-            "DELETE FROM {SYNC_CURSORS} WHERE client_id GLOB '{TRAIL_PREFIX}*'"
-        ))?;
-    }
     let mut views = file.prepare("SELECT name FROM sqlite_schema WHERE type = 'view'")?;
     let views: Vec<String> = views.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
     for view in views.iter().map(|name| quote(name)) {
@@ -227,7 +215,6 @@ fn finish(file: &Connection, shape: &Shape) -> rusqlite::Result<()> {
             file.execute_batch(&format!("DROP VIEW {view}"))?;
         }
     }
-    notes::add_to_copy(file, shape)?;
     file.execute_batch("PRAGMA journal_mode = WAL")
 }
 

@@ -8,7 +8,6 @@ use crate::{Subject, blocking};
 use futures::FutureExt;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tidewater_live::{Follower, Transaction, Wanted};
 use tidewater_model::{Code, Lsn, Result};
@@ -17,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 /// A copy that nobody has asked for in this time takes no records until somebody does.
 const AWAKE_TIME: Duration = Duration::from_secs(90);
-pub const RETRY_TIME: Duration = Duration::from_millis(200);
+const RETRY_TIME: Duration = Duration::from_millis(200);
 /// Records that are at hand share a commit, up to this many, or this many bytes.
 const BATCH: (usize, usize) = (1024, 4 << 20);
 /// A new export is quicker than more records than this, and ten for each page.
@@ -96,11 +95,7 @@ impl Keeper {
     }
 
     async fn make(&self, at_least: Lsn) -> Result<(CopyFile, Lsn)> {
-        let mut export = (self.sources.exporter)(self.subject.clone(), at_least).await?;
-        if self.sources.may_roll_back() {
-            export.shape.takes_notes = false;
-            self.sources.has_left_out_notes.store(true, Relaxed);
-        }
+        let export = (self.sources.exporter)(self.subject.clone(), at_least).await?;
         let (lsn, sources) = (export.lsn, self.sources.clone());
         let file = blocking(move || CopyFile::new(export, &sources.folder)).await?;
         metrics::counter!("tidewater_sync_copies_made_total").increment(1);

@@ -75,6 +75,6 @@ pub fn no_raw_pages() -> Error {
     Code::BadRequest.error(
         "libSQL's `offline: true` pushes raw pages, which Tidewater doesn't take, so these writes \
          are only in the local file: leave `offline` out, or write offline with \
-         @tursodatabase/sync or pyturso",
+         @tidewater/sync",
     )
 }

@@ -2,7 +2,6 @@
 //!
 //! All versions share the newest defaults, formulas, checks and virtual tables.
 
-use crate::Features;
 use tidewater_model::schema::{Generated, ObjectKind, Schema, Table};
 use tidewater_model::{Code, Result};
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
@@ -10,11 +9,11 @@ use tidewater_schema::sql::tokens::Span;
 use tidewater_schema::sql::{Edits, Tokens, quote};
 
 /// `older`, for a database whose version has the schema `newest`.
-pub fn as_shown(older: &Schema, newest: &Schema, features: Features) -> Result<Schema> {
+pub fn as_shown(older: &Schema, newest: &Schema) -> Result<Schema> {
     let mut shown = older.clone();
     for table in shown.tables.iter_mut().filter(|it| !it.shadow) {
         if let Some(newest) = newest.table(table.id).filter(|it| it.sql != table.sql) {
-            *table = with_newest_rules(table, newest, features)?;
+            *table = with_newest_rules(table, newest)?;
         }
     }
     for object in shown.objects.iter_mut().filter(|it| it.kind == ObjectKind::VirtualTable) {
@@ -34,7 +33,7 @@ pub fn as_shown(older: &Schema, newest: &Schema, features: Features) -> Result<S
     Ok(shown)
 }
 
-fn with_newest_rules(older: &Table, newest: &Table, features: Features) -> Result<Table> {
+fn with_newest_rules(older: &Table, newest: &Table) -> Result<Table> {
     let (tokens, new_tokens) = (Tokens::new(&older.sql), Tokens::new(&newest.sql));
     let (old, new) = (TableDefinition::new(&tokens), TableDefinition::new(&new_tokens));
     let translated = |span| in_names_of(older, newest, &new_tokens, span);
@@ -50,7 +49,6 @@ fn with_newest_rules(older: &Table, newest: &Table, features: Features) -> Resul
         let end = declared.clauses.first().map_or(declared.span.end, |it| it.1.start);
         let mut part = vec![tokens.text(declared.span.start..end).to_owned()];
         let now = newest.columns.iter().zip(&new.columns).find(|it| it.0.id == column.id);
-        let now = now.filter(|_| features.generated_columns || column.generated.is_none());
         let is_shared = |kind| matches!(kind, ClauseKind::Default | ClauseKind::Generated);
         let own = declared.clauses.iter().filter(|it| now.is_none() || !is_shared(it.0));
         part.extend(own.filter(stays).map(text));

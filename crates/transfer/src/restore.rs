@@ -10,7 +10,7 @@ use crate::rows::ComparedTable;
 use crate::search::{check_contentless, is_followed, is_over, rebuild_indexes};
 use crate::{Keys, Since, Sink, Summary, TableSql, TableSummary, bare};
 use rusqlite::Connection;
-use tidewater_model::schema::SYNC_CURSORS;
+use tidewater_model::schema::is_sync_table;
 use tidewater_model::sql::Statement;
 use tidewater_model::{Code, Result, Value};
 
@@ -321,10 +321,10 @@ impl Restore<'_> {
     }
 }
 
-/// Sync clients' cursors never go back, or those clients would push again what a restore has undone.
+/// Phones' marks never go back, or those phones would push again what a restore has undone.
 fn restorable(file: &Connection) -> Result<Vec<Object>> {
     let mut objects = contents::objects(file)?;
-    objects.retain(|object| object.table != SYNC_CURSORS);
+    objects.retain(|object| !is_sync_table(&object.table));
     Ok(objects)
 }
 

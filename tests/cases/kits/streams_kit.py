@@ -1,21 +1,17 @@
-"""Listeners that apply every event as docs/live.md says, and a phone on a slow link."""
+"""Listeners that apply every event as docs/live.md says."""
 
 from __future__ import annotations
 
 import json
-import subprocess
 import sys
-import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
-from harness import CHECKOUT, SKIPPED, Cluster, Failure, Json
+from harness import Cluster, Failure, Json
 
 CONTROL = "--control" in sys.argv
 Event = tuple[str, str | None, Json]
@@ -116,110 +112,3 @@ def last_lsn(c: Cluster, path: str) -> int:
     if response.status != 200:
         raise Failure(response.status, body)
     return int(response.headers["Tidewater-Position"].split(".")[1])
-
-
-Reply = tuple[int, bytes]
-Carry = Callable[[str, bytes, Callable[[], Reply]], Reply | None]
-
-
-class Link:
-    """A proxy that changes no byte. `carry` gets each request's path and body, and a function that
-    delivers it. It returns the reply, or None to break the connection."""
-
-    def __init__(self, c: Cluster) -> None:
-        self.carry: Carry | None = None
-        link = self
-
-        class Handler(BaseHTTPRequestHandler):
-            def do_POST(self) -> None:
-                body = self.rfile.read(int(self.headers["Content-Length"]))
-
-                def deliver() -> Reply:
-                    connection = HTTPConnection(urlsplit(c.url).netloc, timeout=60)
-                    connection.request("POST", self.path, body, dict(self.headers))
-                    response = connection.getresponse()
-                    return response.status, response.read()
-
-                if reply := link.carry(self.path, body, deliver) if link.carry else deliver():
-                    self.send_response(reply[0])
-                    self.send_header("Content-Length", str(len(reply[1])))
-                    self.end_headers()
-                    self.wfile.write(reply[1])
-
-            def log_message(self, *_: object) -> None:
-                pass
-
-        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        self.url = f"http://127.0.0.1:{server.server_port}"
-
-
-class BusyPhone:
-    """@tursodatabase/sync. Its orders are SQL, "push", "pull", "begin pull" and "end pull"."""
-
-    PROGRAM = """
-    import { createInterface } from "node:readline";
-    import { connect } from "@tursodatabase/sync";
-    const db = await connect({ path: process.argv[1], url: process.argv[2] });
-    const errorOf = (call) => call.then(() => "", String);
-    let pulling;
-    async function run(order) {
-      if (order === "begin pull") return (pulling = errorOf(db.pull())), "";
-      if (order === "end pull") return pulling;
-      return errorOf(["push", "pull"].includes(order) ? db[order]() : db.exec(order));
-    }
-    for await (const line of createInterface(process.stdin)) {
-      console.log(JSON.stringify(await run(JSON.parse(line))));
-    }
-    """
-
-    def __init__(self, c: Cluster, url: str) -> None:
-        clients = CHECKOUT / "tests/clients"
-        if not (clients / "node_modules/@tursodatabase/sync").exists():
-            print("run `tests/clients/install js`")
-            sys.exit(SKIPPED)
-        words: list[str | Path] = [
-            "node",
-            "--input-type=module",
-            "-e",
-            self.PROGRAM,
-            c.folder.parent / "phone.db",
-            url,
-        ]
-        self.process = subprocess.Popen(
-            words, cwd=clients, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-        )
-
-    def run(self, *orders: str) -> str:
-        """The first error, or nothing."""
-        assert self.process.stdin and self.process.stdout
-        for order in orders:
-            print(json.dumps(order), file=self.process.stdin, flush=True)
-            if error := json.loads(self.process.stdout.readline()):
-                return str(error)
-        return ""
-
-
-LOGGED_JOBS = """
-CREATE TABLE jobs(id INTEGER PRIMARY KEY, state TEXT);
-CREATE TABLE log(id INTEGER PRIMARY KEY, state TEXT);
-INSERT INTO jobs VALUES (1, 'open'), (2, 'open');
-CREATE TRIGGER logged AFTER UPDATE OF state ON jobs WHEN new.id = 1
-BEGIN INSERT INTO log(state) VALUES (new.state); END;
-"""
-
-
-def phone_on_a_link(c: Cluster) -> tuple[BusyPhone, Link]:
-    """It syncs `acme`, whose table `log` has each state that is written to job 1."""
-    c.publish("field", 1, LOGGED_JOBS)
-    c.create("acme", "field")
-    link = Link(c)
-    phone = BusyPhone(c, f"{link.url}/db/acme/schema/1/")
-    assert not (
-        error := phone.run("UPDATE jobs SET state = 'seen' WHERE id = 2", "push", "pull")
-    ), error
-    return phone, link
-
-
-def logged_states(c: Cluster) -> list[str]:
-    return [state for (state,) in c.rows("acme", "SELECT state FROM log ORDER BY id")]

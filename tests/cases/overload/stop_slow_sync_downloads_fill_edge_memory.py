@@ -4,10 +4,6 @@ Promise L1: an edge needs its page cache, its budget and 1 GB, whatever clients 
 their clients have not read yet" count against the budget (operations.md, Memory). Here 3,000 phones
 make their first pull of one 4 MB workspace, and each reads some 16 KB a second.
 
-Cause: `Synced::download` (sync/src/calls.rs) fetches 512 KiB at a time, and `Call::send`
-(gateway/src/database/sync.rs) hands each piece to the connection with no claim on the budget. A download
-isn't among the requests in flight either, so only the limit of 32,768 connections bounds them.
-
 With --control the phones pull eight at a time, and read at full speed.
 """
 
@@ -24,7 +20,7 @@ from stress_kit import EDGE_MIB, SCHEMA, SMALL_EDGES, count_to, judge_memory, wa
 
 PHONES = 3000
 REQUEST = (
-    b"POST /db/acme/schema/1/pull-updates HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 0\r\n\r\n"
+    b"POST /db/acme/schema/1/sync/pull HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 2\r\n\r\n{}"
 )
 
 files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]

@@ -1,28 +1,24 @@
-"""A database that is imported from a phone's file must not get the tables and triggers that sync added to it.
+"""A database that is imported from a file of Turso's client must not get the notes that 0.4.1 added to it.
 
 They would show to listeners and in exports, and each write at the home would leave notes for good.
-With --control, the file is the home's export.
 """
 
 import sqlite3
 from contextlib import closing
 
 from harness import cluster, finish
-from live_kit import CONTROL, TURSO_JS, Phone
+
+FILE = """
+CREATE TABLE visits(site); INSERT INTO visits VALUES ('mill');
+CREATE TABLE turso_tw_sync_keys(note); CREATE VIEW __turso_internal_tw_sync_origin AS SELECT 1;
+CREATE TRIGGER __turso_internal_tw_sync_visits AFTER UPDATE ON visits
+BEGIN INSERT INTO turso_tw_sync_keys VALUES (old.site); END;
+"""
 
 with cluster() as c:
-    c.create("acme")
-    c.rows("acme", "CREATE TABLE jobs(id TEXT PRIMARY KEY, state)")
-    c.rows("acme", "CREATE TABLE visits AS SELECT 'mill' AS site")
     file = c.folder.parent / "file.db"
-    if CONTROL:
-        c.cli("db", "export", "acme", file).check_returncode()
-    else:
-        phone = Phone(c, TURSO_JS, "acme")
-        phone.sql("checkpoint")
-        phone.close()
-        with closing(sqlite3.connect(phone.folder / "local.db")) as local:
-            local.execute("VACUUM INTO ?", [str(file)])
+    with closing(sqlite3.connect(file)) as local:
+        local.executescript(FILE)
     made = c.cli("db", "create", "copy", "--region", c.region, "--from", file)
     if made.returncode:
         finish(False, f"the import was refused: {made.stderr}")

@@ -1,4 +1,4 @@
-// The four sync clients behind one interface, and the databases that they sync with.
+// libSQL's two kinds of replica behind one interface, and the databases that they sync with.
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -8,7 +8,6 @@ import { tmpdir } from "node:os";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createClient } from "@libsql/client";
-import { connect } from "@tursodatabase/sync";
 import { createDatabase, manage } from "./cluster.js";
 
 /**
@@ -25,11 +24,10 @@ export const newPath = () => `${mkdtempSync(`${root}/`)}/local.db`;
 const sqlOf = (client) => async (sql) =>
   (await client.execute(sql)).rows.map((row) => Array.from(row));
 
-/** @type {(client: string) => (remote: Remote, path?: string) => Promise<Phone>} */
+/** @type {(remote: Remote, path?: string) => Promise<Phone>} */
 const inPython =
-  (client) =>
   async ({ url, authToken }, path = newPath()) => {
-    const command = ["python/phone.py", client, path, url, authToken];
+    const command = ["python/phone.py", path, url, authToken];
     const child = spawn(".venv/bin/python", command, {
       stdio: ["pipe", "pipe", "inherit"],
     });
@@ -50,27 +48,14 @@ const inPython =
 
 /** @type {Record<string, (remote: Remote, path?: string) => Promise<Phone>>} */
 const CLIENTS = {
-  "@tursodatabase/sync": async ({ url, authToken }, path = newPath()) => {
-    const db = await connect({ path, url, authToken });
-    return {
-      sql: async (sql) =>
-        sql === "push" || sql === "pull"
-          ? db[sql]().then(() => [])
-          : (await db.prepare(sql)).raw(true).all(),
-      sync: () => db.push().then(() => db.pull()),
-      close: () => db.close(),
-    };
-  },
-  pyturso: inPython("pyturso"),
   "@libsql/client": async ({ url, authToken }, path = newPath()) => {
     const db = createClient({ url: `file:${path}`, syncUrl: url, authToken });
     return { sql: sqlOf(db), sync: () => db.sync(), close: () => db.close() };
   },
-  libsql: inPython("libsql"),
+  libsql: inPython,
 };
 
 export const ALL = Object.keys(CLIENTS);
-export const WRITING_OFFLINE = ALL.slice(0, 2);
 
 /**
  * A client that has synced once.
@@ -81,20 +66,6 @@ export async function phoneOf(t, client, remote, path) {
   t.after(phone.close);
   await phone.sync();
   return phone;
-}
-
-/**
- * One of Turso's clients, which has not pushed.
- * @type {(t: import("node:test").TestContext, client: string, remote: Remote, path?: string) => Promise<Phone & Record<"push" | "pull", Phone["sync"]>>}
- */
-export async function openFile(t, client, remote, path) {
-  const phone = await CLIENTS[client](remote, path);
-  t.after(phone.close);
-  return {
-    ...phone,
-    push: () => phone.sql("push"),
-    pull: () => phone.sql("pull"),
-  };
 }
 
 /**

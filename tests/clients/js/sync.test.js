@@ -1,15 +1,13 @@
-// Turso's and libSQL's sync clients, in Node and in Python.
+// libSQL's embedded replicas, in Node and in Python.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { dirname } from "node:path";
 import { describe, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { createClient } from "@libsql/client";
-import { connect } from "@tursodatabase/sync";
-import { createDatabase, manage, now, regions } from "./cluster.js";
-import { ALL, WRITING_OFFLINE, assertEqual, eventually, filesWith } from "./phones.js";
+import { createDatabase, manage, regions } from "./cluster.js";
+import { ALL, assertEqual, eventually, filesWith } from "./phones.js";
 import { newPath, phoneOf, workspace } from "./phones.js";
 
 const { TIDEWATER: program = "", TIDEWATER_DIR: dir = "" } = process.env;
@@ -24,86 +22,13 @@ const FIELD = `
   CREATE TRIGGER added AFTER INSERT ON jobs BEGIN INSERT INTO log (what) VALUES (new.title); END;
   CREATE TRIGGER freed AFTER DELETE ON parts BEGIN INSERT INTO log (what) VALUES ('freed'); END`;
 const TABLES = ["jobs", "parts", "log"];
-const CURSORS = "SELECT * FROM turso_sync_last_change_id WHERE client_id NOT LIKE 'tidewater/%'";
 
 /** @type {(count: number, cost: string) => string} */
 const manyJobs = (count, cost) => `
   WITH n(i) AS (VALUES (1000) UNION ALL SELECT i + 1 FROM n LIMIT ${count})
   INSERT INTO jobs (id, title, cost) SELECT i, hex(randomblob(8)), ${cost} FROM n ORDER BY random()`;
 
-/** A client of Turso's that keeps its requests, and the size of each reply. */
-async function recording(/** @type {import("./phones.js").Remote} */ remote, options = {}) {
-  /** @type {{url: any, init: any, bytes: number}[]} */
-  const calls = [];
-  /** @type {typeof fetch} */
-  const record = async (url, init) => {
-    const reply = await fetch(url, init);
-    calls.push({
-      url,
-      init,
-      bytes: (await reply.clone().arrayBuffer()).byteLength,
-    });
-    return reply;
-  };
-  const { url, authToken } = remote;
-  const client = await connect({
-    path: newPath(),
-    url,
-    authToken,
-    fetch: record,
-    ...options,
-  });
-  return { client, last: () => calls[calls.length - 1] };
-}
-
 describe("on a healthy cluster", { concurrency: true }, () => {
-  for (const client of WRITING_OFFLINE) {
-    test(`${client}: triggers and cascades take effect once`, async (t) => {
-      const db = await workspace(FIELD);
-      const phone = await phoneOf(t, client, db);
-      await phone.sql("PRAGMA foreign_keys = ON");
-      await phone.sql("INSERT INTO jobs VALUES (1, 'pump', '5')");
-      await phone.sql("INSERT INTO parts VALUES (1, 1)");
-      await db.sql("INSERT INTO jobs VALUES (2, 'valve', '6')");
-      await phone.sync();
-      await phone.sql("DELETE FROM jobs WHERE id = 1");
-      await phone.sync();
-      assert.deepEqual((await db.sql("SELECT what FROM log")).flat(), ["valve", "pump", "freed"]);
-      await assertEqual(phone, db, ...TABLES);
-    });
-
-    test(`${client}: a push with a failing step leaves nothing, not even its cursor`, async (t) => {
-      const db = await workspace(FIELD);
-      const phone = await phoneOf(t, client, db);
-      await phone.sql("INSERT INTO jobs VALUES (1, 'first', '')");
-      await phone.sync();
-      await phone.sql("INSERT INTO jobs VALUES (2, 'a', ''), (3, 'taken', ''), (4, 'b', '')");
-      await db.sql("INSERT INTO jobs VALUES (9, 'taken', '')");
-      const cursors = await db.sql(CURSORS);
-      await assert.rejects(phone.sync(), /UNIQUE constraint failed: jobs.title/);
-      assert.deepEqual(await db.sql("SELECT id FROM jobs ORDER BY 1"), [[1], [9]]);
-      assert.deepEqual(await db.sql(CURSORS), cursors);
-
-      await db.sql("DELETE FROM jobs WHERE id = 9");
-      await phone.sync();
-      assert.deepEqual((await db.sql("SELECT id FROM jobs ORDER BY 1")).flat(), [1, 2, 3, 4]);
-      await assertEqual(phone, db, ...TABLES);
-    });
-
-    test(`${client}: two phones make the same table and column`, async (t) => {
-      const db = await createDatabase();
-      const phones = [await phoneOf(t, client, db), await phoneOf(t, client, db)];
-      for (const [id, phone] of phones.entries()) {
-        await phone.sql("CREATE TABLE notes (id INTEGER PRIMARY KEY)");
-        await phone.sql("ALTER TABLE notes ADD COLUMN body TEXT");
-        await phone.sql(`INSERT INTO notes VALUES (${id}, 'from ${id}')`);
-      }
-      for (const phone of [...phones, phones[0]]) await phone.sync();
-      assert.equal((await createClient(db).execute("SELECT body FROM notes")).rows.length, 2);
-      await assertEqual(phones[0], phones[1], "notes");
-    });
-  }
-
   test("an older version syncs rows that break the constraints which a later one dropped", async (t) => {
     const db = await workspace(`
       CREATE TABLE t (a TEXT PRIMARY KEY, b TEXT UNIQUE, c TEXT NOT NULL, size AS (length(b)) STORED);
@@ -122,7 +47,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
       const rows = await phone.sql("SELECT a, b, c FROM t ORDER BY a");
       assert.deepEqual(rows.flat(), ["one", "twin", "c", "two", "twin", null]);
     }
-    assert.deepEqual(await phones[3].sql("SELECT * FROM sizes"), [[4], [4]]);
+    assert.deepEqual(await phones[1].sql("SELECT * FROM sizes"), [[4], [4]]);
     await rebuild("a, b");
     await db.sql("INSERT INTO t VALUES ('two', 'other')");
     for (const phone of phones) await assert.rejects(phone.sync(), /primary key, t.a: sync at/);
@@ -147,75 +72,12 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     assert.deepEqual(await newest.sql("SELECT * FROM jobs"), [[1, "pump", "5"]]);
   });
 
-  test("a push that is sent again applies once, also after a restore", async () => {
-    const db = await workspace(FIELD);
-    const [{ client, last }, before] = [await recording(db), await now()];
-    await client.exec("INSERT INTO jobs VALUES (1, 'pump', '5')");
-    await client.push();
-    const [{ url, init }, cursors] = [last(), await db.sql(CURSORS)];
-    const sendAgain = async () => {
-      const { results } = await (await fetch(url, init)).json();
-      assert.deepEqual(results[0].response.result.step_errors, Array(6).fill(null));
-    };
-    await db.sql("UPDATE jobs SET cost = '6'");
-    await sendAgain();
-    assert.deepEqual(await db.sql("SELECT cost FROM jobs"), [["6"]]);
-
-    await manage("POST", `/v1/history/${db.name}/restore`, { at: before });
-    assert.deepEqual(await db.sql(CURSORS), cursors);
-    await sendAgain();
-    await client.push();
-    await client.pull();
-    assert.deepEqual(await db.sql("SELECT * FROM jobs"), []);
-    assert.deepEqual(await (await client.prepare("SELECT * FROM jobs")).all(), []);
-    await assert.rejects(manage("POST", "/v1/lake/query", { app: db.app, sql: CURSORS }), /turso/);
-  });
-
-  test("a push that its client gave up on is not repeated by a longer one", async () => {
-    const db = await workspace("CREATE TABLE visits (what TEXT)");
-    const blocker = await createClient(db).transaction("write");
-    /** @type {Promise<Response> | undefined} */
-    let abandoned;
-    /** @type {typeof fetch} */
-    const giveUpOnce = async (url, init) => {
-      if (abandoned || !(await new Response(init?.body).text()).includes("COMMIT")) {
-        return fetch(url, init);
-      }
-      await blocker.execute("INSERT INTO visits VALUES ('rolled back')");
-      abandoned = fetch(url, init);
-      await sleep(500);
-      throw new Error("no signal");
-    };
-    const { client } = await recording(db, { fetch: giveUpOnce });
-    await client.exec("INSERT INTO visits VALUES ('first')");
-    await assert.rejects(client.push(), /no signal/);
-    await client.exec("INSERT INTO visits VALUES ('second')");
-    await Promise.all([abandoned, client.push(), sleep(500).then(() => blocker.close())]);
-    assert.deepEqual(await db.sql("SELECT what FROM visits"), [["first"], ["second"]]);
-  });
-
-  test("a long poll ends at a write, and a changed row costs a few pages", async () => {
-    const db = await workspace(FIELD);
-    await db.sql(manyJobs(4000, "hex(randomblob(200))"));
-    const options = { longPollTimeoutMs: 30_000, pullBytesThreshold: 500_000 };
-    const { client, last } = await recording(db, options);
-    const pulled = client.pull();
-    await now();
-    await db.sql("UPDATE jobs SET cost = 'changed' WHERE id = 2000");
-    assert.equal(await pulled, true);
-    assert.ok(last().bytes < 20_000, `${last().bytes} bytes`);
-    const count = await client.prepare("SELECT count(*), sum(cost = 'changed') FROM jobs");
-    assert.deepEqual(await count.raw(true).all(), [[4000, 1]]);
-  });
-
   test("a download that stalls keeps its pages while the database is written over", async (t) => {
     const db = await workspace(FIELD);
     await db.sql(manyJobs(200, "hex(zeroblob(50000))"));
     const headers = { authorization: `Bearer ${db.authToken}` };
-    const stalled = await fetch(`${db.url}pull-updates`, {
-      method: "POST",
-      headers,
-    });
+    const info = await (await fetch(`${db.url}info`, { headers })).json();
+    const stalled = await fetch(`${db.url}sync/${info.current_generation}/1/129`, { headers });
     await db.sql("DELETE FROM jobs WHERE id > 1000");
     for (const cost of [1, 2, 3]) {
       await db.publish(`UPDATE jobs SET cost = '${cost}'`);
@@ -239,7 +101,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
 
   test("a libSQL file has each write that came before its sync", async (t) => {
     const db = await workspace(FIELD);
-    const phones = await Promise.all(ALL.slice(2).map((client) => phoneOf(t, client, db)));
+    const phones = await Promise.all(ALL.map((client) => phoneOf(t, client, db)));
     for (let id = 1; id <= 20; id++) {
       await db.sql(`INSERT INTO jobs (id) VALUES (${id})`);
       for (const phone of phones) {
@@ -284,10 +146,10 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     await eventually(async () => assert.deepEqual(copies(), []));
   });
 
-  test("a token syncs only its own database, pushes only if it may write, and can be revoked", async () => {
+  test("a token syncs only its own database, and can be revoked", async (t) => {
     const [db, other] = [await workspace(FIELD), await createDatabase()];
-    for (const path of ["pull-updates", "info", "export/1", "sync/1/1/2"]) {
-      const method = path === "pull-updates" ? "POST" : "GET";
+    for (const path of ["sync/pull", "sync/push", "sync/turso-cursor", "info", "export/1", "sync/1/1/2"]) {
+      const method = /^sync\/[a-z]/.test(path) ? "POST" : "GET";
       const status = async (/** @type {string} */ token, url = db.url) =>
         (
           await fetch(url + path, {
@@ -303,13 +165,9 @@ describe("on a healthy cluster", { concurrency: true }, () => {
       db: db.name,
       read_only: true,
     });
-    const { client } = await recording({ url: db.url, authToken: token });
-    await client.push();
-    await client.exec("INSERT INTO jobs VALUES (1, 'pump', '5')");
-    await assert.rejects(client.push(), /read-only/);
-    await client.pull();
+    const replica = await phoneOf(t, ALL[0], { url: db.url, authToken: token });
     await manage("POST", "/v1/tokens/revoke", { id });
-    await assert.rejects(client.pull(), /401/);
+    await assert.rejects(replica.sync(), /401/);
   });
 
   test("libSQL's offline writes are refused by name", async () => {
@@ -329,17 +187,6 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     assert.ok(!pushed.ok);
     assert.deepEqual(await sql("SELECT * FROM jobs"), []);
   });
-
-  test("the manual's offline edit reaches the home", async () => {
-    const db = await workspace("CREATE TABLE jobs (id INTEGER PRIMARY KEY, state TEXT)");
-    await db.sql("INSERT INTO jobs VALUES (4, 'open')");
-    const manual = readFileSync(new URL("../../../docs/live.md", import.meta.url), "utf8");
-    const example = /## An offline edit.*?```js\n(.*?)```/s.exec(manual)?.[1];
-    const given = JSON.stringify([newPath(), db.at(1).url, db.authToken]);
-    const input = `const [path, url, token] = ${given};\n${example}`;
-    execFileSync(process.execPath, ["--input-type=module"], { input });
-    assert.deepEqual(await db.sql("SELECT state FROM jobs"), [["done"]]);
-  });
 });
 
 test("each client ends equal to the home, through kills, a move, a rename and a retype", async (t) => {
@@ -347,11 +194,9 @@ test("each client ends equal to the home, through kills, a move, a rename and a 
   const home = db.at(1);
   await home.sql(manyJobs(2000, "hex(randomblob(200))"));
   const phones = await Promise.all(ALL.map((client) => phoneOf(t, client, home)));
-  const away = await Promise.all(WRITING_OFFLINE.map((client) => phoneOf(t, client, home)));
   let jobs = 0;
   const addJob = (/** @type {import("./phones.js").Phone} */ phone) =>
     phone.sql(`INSERT INTO jobs VALUES (${++jobs}, 'job ${jobs}', '007')`);
-  for (const phone of away) await addJob(phone);
 
   /** @type {(what: string, happen: () => Promise<unknown>) => Promise<void>} */
   const through = async (what, happen) => {
@@ -386,10 +231,6 @@ test("each client ends equal to the home, through kills, a move, a rename and a 
     await db.sql("UPDATE tasks SET cost = '12' WHERE id = 1000");
   });
 
-  for (const phone of away) {
-    await phone.sync();
-    await assertEqual(phone, home, ...TABLES);
-  }
   assert.deepEqual(await home.sql("SELECT count(*) FROM log WHERE what LIKE 'job %'"), [[jobs]]);
   for (const client of ALL) await assertEqual(await phoneOf(t, client, db), db, "tasks", "log");
   await db.publish("", { retire_before: 2 });

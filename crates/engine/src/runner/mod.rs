@@ -26,7 +26,7 @@ pub use doubts::IndexUse;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::ffi;
 use std::sync::Arc;
-use tidewater_model::schema::creates_sync_cursors;
+use tidewater_model::schema::creates_sync_table;
 use tidewater_model::sql::{self, Description, Rows, Session, SqlError};
 use tidewater_model::{Code, Error, Value, ValueRef, Version, limits};
 
@@ -150,9 +150,9 @@ impl Runner<'_, '_> {
     }
 
     pub fn execute(&mut self, call: &sql::Statement) -> Result<Rows, Failure> {
-        // A lock lets sync clients make the table for their cursors.
+        // Even a locked app gets the tables in which sync keeps its marks.
         let mends = self.rules.mends;
-        self.rules.mends |= creates_sync_cursors(&call.sql);
+        self.rules.mends |= creates_sync_table(&call.sql);
         let result = self.keeping_transaction_whole(call);
         self.rules.mends = mends;
         if self.is_autocommit() {

@@ -83,6 +83,7 @@ impl Call<'_> {
             databases.authority.verify(headers.bearer())?;
         }
         drop(body);
+        tidewater_sync::turso::refuse_push(&request)?;
         request.idempotency_key = idempotency_key(headers)?;
         if self.rights.db.zip(exchange.database()).is_some_and(|(token, baton)| token != baton) {
             return Err(Code::Forbidden.error(
@@ -136,7 +137,7 @@ impl Call<'_> {
     /// A key goes only with the client's own commands. If those are withheld, their transaction is
     /// ended first, which waits for a commit that is under way.
     async fn run(
-        &mut self,
+        &self,
         databases: &Databases,
         admitted: &Admitted<'_>,
         exchange: &mut Exchange,
@@ -144,7 +145,8 @@ impl Call<'_> {
     ) -> Result<Answer> {
         let recall = request.idempotency_key.as_ref().and_then(|key| exchange.recall(key));
         request.idempotency_key.take_if(|_| recall.is_some());
-        let answer = self.run_any(databases, admitted, request).await;
+        let answer =
+            databases.run(admitted, self.target, &self.rights, self.forward, request).await;
         let Some(recall) = recall else { return answer };
         let first = databases.run(admitted, self.target, &self.rights, self.forward, recall);
         match Box::pin(first).await {
@@ -164,11 +166,8 @@ impl Call<'_> {
         exchange: &mut Exchange,
         results: &[Result<Output, SqlError>],
     ) {
-        // A node of 0.4.0 can't read such a URL, and so would never give the plain one back.
-        let may_steer =
-            || self.target.mark.is_some() || !tidewater_sync::may_roll_back(&databases.router);
         if let Some(client) = headers.client {
-            let root = || self.sure_root(databases, headers).filter(|_| may_steer());
+            let root = || self.sure_root(databases, headers);
             exchange.steer_stray(client, results, root);
         }
     }

@@ -5,7 +5,7 @@ mod changes;
 mod home;
 mod http;
 mod past;
-mod pushes;
+mod phones;
 mod rollback;
 mod root;
 mod sync;
@@ -14,7 +14,7 @@ mod websocket;
 
 pub use http::{Posted, Reply};
 pub use past::REVOCATION_DELAY;
-pub use target::is_pull;
+pub use target::is_of_sync;
 
 use crate::admission::{Admission, Admitted, claim_for_statements};
 use crate::audit::{Audit, Entry};
@@ -38,12 +38,14 @@ use tidewater_live::Live;
 use tidewater_model::config::Role;
 use tidewater_model::sql::{Access, SqlReply, SqlRequest};
 use tidewater_model::{AppId, Code, DbId, Moment, NodeId, Result, Timestamp};
-use tidewater_sync::libsql;
+use tidewater_sync::phones::Phones;
+use tidewater_sync::{libsql, turso};
 
 pub struct Databases {
     router: Router,
     past: past::Past,
     live: Live,
+    phones: Phones,
     pub streams: Streams,
     authority: Authority,
     audit: Audit,
@@ -106,11 +108,13 @@ impl Databases {
         admission: Arc<Admission>,
         top: Arc<Top>,
     ) -> io::Result<Self> {
-        let batons = Batons::new(tidewater_auth::baton_key(&router.net().config().keys)?);
+        let secret = tidewater_auth::baton_key(&router.net().config().keys)?;
+        let batons = Batons::new(secret);
         let seconds = |at| metrics::histogram!("tidewater_sql_request_seconds", "at" => at);
         Ok(Self {
             past: past::Past::new(router.clone()),
             live: Live::start(router.clone())?.surveying_names(),
+            phones: Phones::start(router.clone(), &secret)?,
             streams: Streams::start(authority.clone()),
             home_seconds: seconds("home"),
             past_seconds: seconds("past"),
@@ -130,7 +134,7 @@ impl Databases {
     ) -> Result<Response> {
         let (head, body) = request.into_parts();
         let (path, headers) = (head.uri.path(), Headers::from(&head.headers));
-        if head.method == Method::POST && !is_pull(path) {
+        if head.method == Method::POST && !is_of_sync(path) {
             return self.post(path, &headers, Posted::Arriving(body)).await.map(Response::from);
         }
         let ((target, resource), forward) = (Target::parse(path, &headers)?, forward(&headers)?);
@@ -139,8 +143,11 @@ impl Databases {
             let request = Request::from_parts(head, body);
             return websocket::accept(self.clone(), request, target, forward, seat);
         }
+        if let (Resource::Phone(path), &Method::POST) = (resource, &head.method) {
+            return Box::pin(self.phone((&head, body), target, path, seat)).await;
+        }
         if let Resource::Sync(path) = resource {
-            return Box::pin(self.sync((&head, body), &target, path, seat)).await;
+            return Box::pin(self.sync(&head, &target, path)).await;
         }
         if (resource, &head.method) == (Resource::Changes, &Method::GET) {
             return Box::pin(self.changes(&head, &target, seat)).await;
@@ -169,6 +176,7 @@ impl Databases {
         let endpoint = match resource {
             Resource::Call(endpoint) => endpoint,
             Resource::Sync(SyncPath::Frames { .. }) => return Err(libsql::no_raw_pages()),
+            Resource::TursoPull => return Err(turso::refusal()),
             _ => return Err(target::no_such_path()),
         };
         let is_version_3 = path.rsplit('/').filter(|it| !it.is_empty()).nth(1) == Some("v3");

@@ -31,21 +31,34 @@ pub enum Resource {
     /// The stream of its committed transactions.
     Changes,
     Call(Endpoint),
+    Phone(PhonePath),
     Sync(SyncPath),
+    TursoPull,
 }
 
-/// Turso's clients use the first, and libSQL's the others.
+/// The calls of `@tidewater/sync`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum PhonePath {
+    Pull,
+    Push,
+    TursoCursor,
+}
+
+/// The paths from which libSQL's replicas download.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum SyncPath {
-    Pull,
     Info,
     Export,
     Frames { generation: u32, first: u32 },
 }
 
-/// Its reply is no JSON, unlike that of any other `POST`.
-pub fn is_pull(path: &str) -> bool {
-    path.ends_with("/pull-updates")
+/// Whether it is a [`PhonePath`]. Every other `POST` is Hrana.
+pub fn is_of_sync(path: &str) -> bool {
+    let mut segments = path.rsplit('/').filter(|it| !it.is_empty());
+    matches!(
+        [segments.next(), segments.next()],
+        [Some("pull" | "push" | "turso-cursor"), Some("sync")]
+    )
 }
 
 impl<'a> Target<'a> {
@@ -80,7 +93,10 @@ impl<'a> Target<'a> {
             [Some("v1" | "v2" | "v3"), None, _] => Resource::Probe,
             [Some("edges"), None, _] => Resource::Edges,
             [Some("changes"), None, _] => Resource::Changes,
-            [Some("pull-updates"), None, _] => Resource::Sync(SyncPath::Pull),
+            [Some("pull-updates"), None, _] => Resource::TursoPull,
+            [Some("sync"), Some("pull"), None] => Resource::Phone(PhonePath::Pull),
+            [Some("sync"), Some("push"), None] => Resource::Phone(PhonePath::Push),
+            [Some("sync"), Some("turso-cursor"), None] => Resource::Phone(PhonePath::TursoCursor),
             [Some("info"), None, _] => Resource::Sync(SyncPath::Info),
             [Some("export"), Some(_), None] => Resource::Sync(SyncPath::Export),
             [Some("sync"), Some(generation), Some(first)] => {

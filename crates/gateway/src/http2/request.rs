@@ -45,7 +45,9 @@ async fn through_door(head: Parts, mut body: StreamBody, place: &Place) -> Respo
     let Some(seat) = &place.among.seat else { return respond::error(&seats::none_is_free()) };
     let mut headers = Headers::from(&head.headers);
     headers.host = head.uri.authority().map(|it| it.as_str().as_bytes()).or(headers.host);
-    let is_plain = head.method == Method::POST && path.starts_with("/db/");
+    let is_plain = head.method == Method::POST
+        && path.starts_with("/db/")
+        && !crate::database::is_of_sync(path);
     if is_plain && headers.origin.is_none() && body.has_come_whole() {
         let reply = door.answer_plain(path, &headers, &body.ahead).await;
         return reply.map_or_else(|error| respond::error(&error), Response::from);

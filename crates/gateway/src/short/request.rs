@@ -2,7 +2,7 @@
 //!
 //! It never judges a request to be wrong. Whatever is unusual in any way is hyper's to read.
 
-use crate::database::is_pull;
+use crate::database::is_of_sync;
 use crate::headers::Headers;
 use std::mem::MaybeUninit;
 
@@ -52,7 +52,7 @@ pub fn recognise(input: &[u8]) -> Result<Plain<'_>, NotPlain> {
         }
     }
     let is_usual = |byte: u8| byte.is_ascii_alphanumeric() || b"/-_.:%+".contains(&byte);
-    let path = request.path.filter(|path| path.bytes().all(is_usual) && !is_pull(path));
+    let path = request.path.filter(|path| path.bytes().all(is_usual) && !is_of_sync(path));
     let bytes = length.and_then(decimal).map(|length| start + length);
     let (path, bytes) = path.zip(bytes.filter(|it| *it <= MOST_BYTES)).ok_or(NotPlain::Other)?;
     Ok(Plain { path, headers, body: input.get(start..bytes).ok_or(NotPlain::Partial)?, bytes })

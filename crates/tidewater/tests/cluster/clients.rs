@@ -142,27 +142,9 @@ fn the_manual_s_live_board_works_in_a_browser() {
 }
 
 #[test]
-fn the_four_sync_clients_end_equal_to_the_home() {
+fn libsql_s_replicas_end_equal_to_the_home() {
     succeed(Command::new("bash").args(["install", "python"]));
     run("js", &["node", "--test", "js/sync.test.js"]);
-}
-
-#[test]
-fn a_push_changes_the_rows_that_its_client_changed() {
-    install("python");
-    run("js", &["node", "--test", "js/pushes.test.js"]);
-}
-
-#[test]
-fn a_synced_file_keeps_to_its_database_and_its_columns() {
-    install("python");
-    run("js", &["node", "--test", "js/sync-files.test.js"]);
-}
-
-#[test]
-fn each_synced_write_reaches_the_home_once() {
-    install("python");
-    run("js", &["node", "--test", "js/sync-seeded.test.js"]);
 }
 
 #[test]
