@@ -10,8 +10,13 @@ import { notApplied, outcomeUnknown } from "./message.js";
 /** @import { Kind } from "./kind.js" */
 /** @import { Message, Patience, Reply } from "./message.js" */
 
-const NOT_APPLIED = [421, 425, 429, 503];
-const UNKNOWN = [502, 504];
+/** The errors by which an edge says that it has not applied a request, and their statuses. */
+const NOT_APPLIED = new Map([
+  [421, "NOT_HOME"],
+  [425, "NOT_YET"],
+  [429, "BUFFER_FULL"],
+  [503, "UNAVAILABLE"],
+]);
 const FIRST_SILENCE_MS = 1500;
 /** A balancer answers pings for an edge that has stalled, so there only time tells. */
 const FIRST_TRY_BY_BALANCER_MS = 5000;
@@ -34,10 +39,10 @@ export async function deliver(cluster, message, retryFor) {
   for (let tries = 0; ; tries++) {
     edge = await cluster.pick(message, edge, deadline);
     const reply = edge
-      ? await cluster.send(edge, message, patience(kind, edge, tries))
+      ? distrust(await cluster.send(edge, message, patience(kind, edge, tries)))
       : notApplied(cluster.whyUnreachable());
     message.signal?.throwIfAborted();
-    const isUnknown = UNKNOWN.includes(reply.status);
+    const isUnknown = reply.status === 504;
     const mayRepeat = isUnknown ? isRepeatable(kind) : isPassingRefusal(kind, reply);
     if (!mayRepeat || performance.now() >= deadline) {
       const hidesDoubt = mayBeApplied && !isUnknown && !settles(kind, reply);
@@ -47,6 +52,32 @@ export async function deliver(cluster, message, retryFor) {
     }
     mayBeApplied ||= isUnknown && kind !== "harmless";
     if (tries > 0) await sleep(Math.min(10 * 2 ** tries, LONGEST_PAUSE_MS) * (0.5 + Math.random()));
+  }
+}
+
+/**
+ * A balancer may give any failure for a request that it has passed on. Envoy says 503 when it loses
+ * the reply. So a failure leaves the outcome unknown, unless it has an edge's own code.
+ * @param {Reply} reply
+ * @returns {Reply}
+ */
+function distrust(reply) {
+  const { status, body } = reply;
+  if (status < 500 && !NOT_APPLIED.has(status)) return reply;
+  const ownCode = status === 504 ? "OUTCOME_UNKNOWN" : NOT_APPLIED.get(status);
+  if (ownCode && codeIn(body) === ownCode) return reply;
+  return outcomeUnknown(`a proxy answered ${status} (${body.toString().trim().slice(0, 200)})`);
+}
+
+/**
+ * @param {Buffer} body
+ * @returns {unknown}
+ */
+function codeIn(body) {
+  try {
+    return JSON.parse(body.toString()).code;
+  } catch {
+    return undefined;
   }
 }
 
@@ -63,7 +94,7 @@ function isRepeatable(kind) {
  */
 function isPassingRefusal(kind, { status, body }) {
   return (
-    NOT_APPLIED.includes(status) || (kind === "whole" && body.includes('"code":"BUFFER_FULL"'))
+    NOT_APPLIED.has(status) || (kind === "whole" && body.includes('"code":"BUFFER_FULL"'))
   );
 }
 

@@ -114,10 +114,32 @@ test("a statement within a transaction is never sent twice", async (t) => {
   assert.deepEqual(await entries(db), []);
 });
 
+test("a proxy's failure is never taken to mean that a request was not applied", async (t) => {
+  let [status, posts] = [0, 0];
+  const server = http2.createServer((request, reply) => {
+    posts += Number(request.method === "POST");
+    reply.writeHead(request.method === "POST" ? status : 404).end("upstream connect error");
+  });
+  const [url, fetch] = [`${await listen(t, server)}/db/a/`, createFetch({ retryFor: 50 })];
+  t.after(fetch.close);
+  const write = { type: "execute", stmt: { sql: "INSERT INTO entries VALUES (1)" } };
+  const send = async (/** @type {object[]} */ requests) => {
+    const body = JSON.stringify({ requests });
+    return (await fetch(`${url}v2/pipeline`, { method: "POST", body })).text();
+  };
+  for (status of [421, 425, 429, 500, 502, 503, 504]) {
+    posts = 0;
+    // A write on a stream that stays open has no key, so it must not be sent again.
+    assert.match(await send([write]), /OUTCOME_UNKNOWN/);
+    assert.equal(posts, 1, `after ${status}`);
+    assert.match(await send([write, { type: "close" }]), /OUTCOME_UNKNOWN/);
+  }
+});
+
 test("a refusal after a lost reply leaves the outcome unknown", async (t) => {
   const statuses = [503, 401, 504, 401];
   const server = http2.createServer((_, reply) =>
-    reply.writeHead(statuses.shift() ?? 500).end("{}"),
+    reply.writeHead(statuses.shift() ?? 500).end('{"code":"UNAVAILABLE"}'),
   );
   const [url, fetch] = [`${await listen(t, server)}/db/a/v1/execute`, createFetch()];
   t.after(fetch.close);
