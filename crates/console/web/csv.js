@@ -24,7 +24,8 @@ export function csvButton(name, load) {
   const holder = action("Download CSV", async () => {
     const { columns, rows } = await load();
     const all = [columns, ...rows];
-    const lines = all.map((row) => `${row.map(field).join(",")}\r\n`);
+    // Readers skip a blank line, so a row that is one NULL is written as empty text.
+    const lines = all.map((row) => `${row.map(field).join(",") || '""'}\r\n`);
     // Excel needs the byte-order mark to read UTF-8.
     saveFile(`${name}.csv`, new Blob(["\uFEFF", ...lines], { type: "text/csv" }));
     if (all.some((row) => row.some((it) => typeof it === "string" && FORMULA.test(it)))) {

@@ -3,6 +3,7 @@
 import { createClient } from "@libsql/client";
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
+import { readFile } from "node:fs/promises";
 import { delimiter, join } from "node:path";
 import { chromium } from "playwright-core";
 import { createDatabase, manage } from "./cluster.js";
@@ -84,4 +85,10 @@ export async function workspaceOf(sql) {
   /** The moment of its last record. */
   const mark = async () => `r${(await manage("GET", `/v1/databases/${db.name}`)).lsn}`;
   return { ...db, app, publish, mark, client: createClient(db), link: `/console/db/${db.name}` };
+}
+
+/** @type {(page: Page, button: string) => Promise<string>} */
+export async function download(page, button) {
+  const [file] = await Promise.all([page.waitForEvent("download"), page.getByText(button).click()]);
+  return readFile(await file.path(), "utf8");
 }

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { after, describe, test } from "node:test";
 import { promisify } from "node:util";
-import { closeBrowser, open, rows, settled, texts, workspaceOf } from "./browser.js";
+import { closeBrowser, download, open, rows, settled, texts, workspaceOf } from "./browser.js";
 import { manage, regions } from "./cluster.js";
 
 const JOBS = "CREATE TABLE jobs (id INTEGER PRIMARY KEY, title TEXT)";
@@ -131,4 +131,54 @@ test("the overview's heading names a stopped rollout", async (t) => {
   const heading = (await open(t, "/console/overview")).locator(".heading");
   await heading.getByText("stopped rollout").waitFor();
   assert.doesNotMatch(await heading.innerText(), /Healthy/);
+});
+
+test("Activity calls no record the latest while the lake is behind", async (t) => {
+  const { name, client, link } = await workspaceOf(JOBS);
+  await client.execute("INSERT INTO jobs VALUES (1, 'Pump')");
+  const { moment } = await newest(name);
+  const page = await open(t, `${link}?tab=activity&at=${moment}`);
+  await page.getByText("the latest").waitFor();
+  for (const [status, code] of Object.entries({ 425: "NOT_YET", 404: "NOT_FOUND" })) {
+    const json = { code, message: "the lake lacks a write, or the deletion" };
+    const waitsForNow = (/** @type {URL} */ url) => url.searchParams.get("to") === "now";
+    await page.route(waitsForNow, (route) => route.fulfill({ status: Number(status), json }));
+    await page.reload();
+    await page.getByText("The newest writes may be missing here").waitFor();
+    assert.doesNotMatch(await page.locator("main").innerText(), /the latest/);
+  }
+});
+
+test("a rollout has no totals while a group is silent", async (t) => {
+  const { app, publish } = await workspaceOf(JOBS);
+  await publish("ALTER TABLE jobs ADD due");
+  const page = await open(t, "/console/overview");
+  await page.route("**/v1/apps", (route) => route.fulfill({ json: { apps: [{ name: app }] } }));
+  await page.route(`**/v1/apps/${app}`, async (route) => {
+    const rollout = { version: 2, state: "staged", upgraded: 55, databases: 112, rows_changed: 7 };
+    const silent = { rollout, groups_not_answering: ["9 in far"] };
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), ...silent } });
+  });
+  await page.reload();
+  await page.getByText("It is on at least 55 databases").waitFor();
+  assert.doesNotMatch(await page.locator("main").innerText(), /of 112/);
+});
+
+test("a link's error names its SQL, if the editor has a draft", async (t) => {
+  const { app, name } = await workspaceOf(JOBS);
+  await newest(name);
+  const page = await open(t, `/console/query?app=${app}`, { lake: app });
+  await page.getByLabel("SQL").fill("SELECT 'draft'");
+  await page.goto(`${page.url()}&sql=SELECT nothing FROM jobs`);
+  await page.getByRole("alert").waitFor();
+  assert.equal(await page.getByLabel("SQL").inputValue(), "SELECT 'draft'");
+  assert.match((await texts(page, ".notice")).join(), /not been run[^]*SELECT nothing FROM jobs/);
+});
+
+test("a CSV of one column has no blank line for a NULL", async (t) => {
+  const { app, name } = await workspaceOf(JOBS);
+  await newest(name);
+  const sql = "SELECT nullif(value, 2) AS n FROM generate_series(1, 3)";
+  const page = await open(t, `/console/query?app=${app}&sql=${sql}`, { lake: app });
+  assert.match(await download(page, "Download CSV"), /"n"\r\n1\r\n""\r\n3\r\n$/);
 });

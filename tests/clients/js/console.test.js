@@ -2,12 +2,9 @@
 
 import { createClient } from "@libsql/client";
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
 import { after, before, describe, test } from "node:test";
-import { ORIGIN, closeBrowser, enter, open, rows } from "./browser.js";
+import { ORIGIN, closeBrowser, download, enter, open, rows } from "./browser.js";
 import { createDatabase, manage, now, regions } from "./cluster.js";
-
-/** @import {Page} from "playwright-core" */
 
 const MARKUP = `<img src=x onerror="document.title='run'">`;
 const FORMULA = "=1+1";
@@ -31,12 +28,6 @@ async function damagedWorkspace() {
   await client.execute("DELETE FROM jobs WHERE id = 2");
   await manage("GET", `/v1/history/${db.name}/timeline?to=now`);
   return { app, name: db.name, client, good };
-}
-
-/** @type {(page: Page, button: string) => Promise<string>} */
-async function download(page, button) {
-  const [file] = await Promise.all([page.waitForEvent("download"), page.getByText(button).click()]);
-  return readFile(await file.path(), "utf8");
 }
 
 describe("console", () => {

@@ -115,7 +115,10 @@ impl Encoder {
                 }
                 Self::Csv(out) => {
                     bytes.append(out);
-                    write_row(&mut bytes, row, write_csv, b"", b"\r\n");
+                    let start = bytes.len();
+                    write_row(&mut bytes, row, write_csv, b"", b"");
+                    // Readers skip a blank line, so a row that is one NULL is written as empty text.
+                    bytes.extend(if bytes.len() == start { &b"\"\"\r\n"[..] } else { b"\r\n" });
                 }
                 Self::Parquet(_) => {}
             }

@@ -18,6 +18,7 @@ const OLD_MS = 30_000;
 /** A snapshot is behind if some region's writes have been missing from the lake for this long. */
 const BEHIND_MS = 10_000;
 const AGING_MS = 5000;
+const OTHER_SQL = "The text in the editor has not been run. What follows is for this SQL:";
 const DRAFT = "tidewater.draft";
 
 // One editor outlasts the views, so that nothing typed into it is lost while the next one loads.
@@ -75,9 +76,15 @@ export async function query(overtaken) {
   /** @type {(holder: HTMLElement, content: Promise<HTMLElement>) => Promise<void>} */
   const fill = async (holder, content) =>
     holder.replaceChildren(...present([await orError(content)].flat()));
+  // A link can open beside a draft, so any answer, even an error, says if it is for other SQL.
+  const nameItsSql = () => {
+    if (editor.value.trim() === sql.trim()) return;
+    const text = h("div", "", h("p", "", OTHER_SQL), h("pre", "hint", sql));
+    answer.prepend(h("div", "notice", text));
+  };
   const pending = Promise.all([
     fill(tables, outline(app, at, overtaken)),
-    sql && fill(answer, result({ app, sql, at }, answer, overtaken)),
+    sql && fill(answer, result({ app, sql, at }, answer, overtaken)).then(nameItsSql),
     sql && showAge(age, { app, at }, lake, () => go(here({ at: null }))),
   ]);
   const work = h("div", "stack", card(tools, editor, footer), age, answer);
@@ -189,7 +196,6 @@ async function result(request, holder, overtaken) {
   const more = `These are the first ${ROWS_SHOWN}. The download has them all.`;
   return card(
     heading,
-    editor.value.trim() !== request.sql && h("pre", "hint", request.sql),
     table(columns, lines),
     rows.length > ROWS_SHOWN && h("footer", "", more),
   );

@@ -75,7 +75,7 @@ function rollout(app) {
         `v${version.version} `,
         version.withdrawn ? badge("Withdrawn") : version.retired && badge("Retired"),
       ],
-      [meter(version.databases / (total || 1)), databases(version.databases)],
+      [!silent.length && meter(version.databases / (total || 1)), databases(version.databases)],
       instant(version.published_at),
       version.last_used ? instant(version.last_used) : h("span", "hint", "Unknown"),
     ]);
@@ -90,7 +90,7 @@ function rollout(app) {
       app.rollout?.state in HOLDING && badge(HOLDING[app.rollout.state], "warn"),
       failed > 0 && badge(counted(app, "failed upgrade"), "warn"),
     ],
-    app.rollout && progress(name, app.rollout),
+    app.rollout && progress(name, app.rollout, silent.length > 0),
     table(["Version", "Databases on it", "Published", "Last used by a client"], shown.map(line)),
     failed > 0 && failures(app),
     h("footer", "", USE_IS_FORGOTTEN, silent.length > 0 && ` ${uncounted}`),
@@ -111,8 +111,8 @@ function advice(app, { version, state, reason, stage }) {
   return HALTED.includes(state) ? [["Resume it with ", resume, ", or withdraw it."]] : [];
 }
 
-/** @type {(app: string, rollout: any) => HTMLElement} */
-function progress(app, rollout) {
+/** @type {(app: string, rollout: any, isPartial: boolean) => HTMLElement} */
+function progress(app, rollout, isPartial) {
   const { version, state, reason, stage, upgraded, databases, rows_changed: rows } = rollout;
   const share = stage?.percent ? [`${stage.percent}% of the databases`] : [];
   const members = [...(stage?.databases ?? []), ...share].join(", ") || "no database";
@@ -126,8 +126,9 @@ function progress(app, rollout) {
       "p",
       "",
       stage && `Its stage has ${members}. `,
-      `It is on ${number(upgraded)} of ${count(databases, "database")}, `,
-      `and has changed ${count(rows, "row")}.`,
+      isPartial
+        ? `It is on at least ${count(upgraded, "database")}, and has changed at least ${count(rows, "row")}. Some groups didn't answer, so the totals are unknown.`
+        : `It is on ${number(upgraded)} of ${count(databases, "database")}, and has changed ${count(rows, "row")}.`,
     ),
     ...advice(app, rollout).map((sentence) => h("p", "", sentence)),
   ];

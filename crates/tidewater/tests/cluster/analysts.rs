@@ -90,6 +90,7 @@ fn postgres_and_iceberg_clients_get_the_same_rows() {
     };
     let first_job = "SELECT id, summary FROM jobs ORDER BY id LIMIT 1";
     assert_eq!(save(first_job, "a.csv").unwrap(), b"id,summary\r\n1,job 1\r\n");
+    assert_eq!(save("SELECT NULL AS n", "null.csv").unwrap(), b"n\r\n\"\"\r\n");
     assert!(save(first_job, "a.json").unwrap().ends_with(br#""rows":[[1,"job 1"]]}"#));
     assert!(save(first_job, "a.parquet").unwrap().ends_with(b"PAR1"));
     let time = now();

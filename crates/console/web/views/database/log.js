@@ -52,8 +52,8 @@ export function whose(moment) {
 
 /**
  * The log of the database that `state` is of, or else of the name's newest. It has every
- * acknowledged write if it must be `current`, unless `isBehind` says that it couldn't wait for them.
- * Otherwise it holds still while the user moves along it.
+ * acknowledged write if it must be `current` or if it ends at `state`, unless `isBehind` says that it
+ * couldn't wait for them. Otherwise it holds still while the user moves along it.
  * @type {(name: string, span: string, state: State | undefined, current: boolean) => Promise<any>}
  */
 export async function loadLog(name, span, state, current) {
@@ -65,23 +65,26 @@ export async function loadLog(name, span, state, current) {
   const most = span === "all" ? null : RECENT;
   const query = { at: state?.moment, from, last: most, buckets: BUCKETS, limit: 1 };
   const path = historyPath(name, "timeline");
-  const isBehind = current && !(await hasCaughtUp(name, state));
-  const log = { ...(await get(path, query)), isBehind };
+  const outcome = current ? await catchUp(name, state) : null;
+  const log = await get(path, query);
+  // The page would call this record the latest, which only the home can confirm.
+  if (!current && state && state.lsn >= log.to.lsn) return loadLog(name, span, state, true);
+  log.isBehind = outcome === "behind" || (outcome === "deleted" && !log.deleted);
   log.restores = await loadRestores(name, log.to).catch(() => null);
   last = { key: key(log.to), loaded: Date.now(), log };
   return log;
 }
 
 /**
- * Waits for the lake to have every write that has been acknowledged.
- * @type {(name: string, state?: State) => Promise<boolean>}
+ * Waits for the lake to have every write that has been acknowledged. Of a deleted database it
+ * has them all only once it has the deletion.
+ * @type {(name: string, state?: State) => Promise<"caught up" | "deleted" | "behind">}
  */
-async function hasCaughtUp(name, state) {
+async function catchUp(name, state) {
   const query = { at: state?.moment, from: "now", to: "now" };
   return get(historyPath(name, "timeline"), query, AbortSignal.timeout(PATIENCE_MS)).then(
-    () => true,
-    // A deleted database has no more writes.
-    (error) => error instanceof Refusal && error.code === "NOT_FOUND",
+    () => "caught up",
+    (error) => (error instanceof Refusal && error.code === "NOT_FOUND" ? "deleted" : "behind"),
   );
 }
 

@@ -66,7 +66,7 @@ export async function database(name) {
   const content = [
     heading(name, at, log),
     timeline({ name, log, at, time, compared: page?.compared, past, span, link, step }),
-    isUpToNow && log.isBehind && h("div", { className: "notice warn", role: "status" }, BEHIND),
+    log.isBehind && h("div", { className: "notice warn", role: "status" }, BEHIND),
     h("nav", { className: "tabs", ariaLabel: "Views" }, Object.entries(TABS).map(tabLink)),
     h("div", "stack", body),
   ];

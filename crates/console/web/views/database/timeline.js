@@ -22,6 +22,8 @@ export function describeRecord({ kind, region, schema_version: version }) {
     check: "Checked for damage",
     seal: "Left its home",
     move: `Moved to ${region}`,
+    skip: "Skipped the record numbers that its name has had",
+    reseed: "Reseeded or recovered",
     delete: "Deleted",
   };
   return sentences[kind];
@@ -45,9 +47,14 @@ export function timeline(options) {
   const { name, log, at, time, past, span, link, step } = options;
   const title = h("strong", { id: "shown-moment", title: at }, time ? instant(time, true) : "");
   const isLatest = !!past && past.state.lsn >= log.to.lsn;
+  const place = log.isBehind
+    ? `, and the lake ${isLatest ? "has none after it yet" : `has reached ${log.to.lsn}`}`
+    : isLatest
+      ? ", the latest"
+      : ` of ${log.to.lsn}`;
   const notes = [
     isSnapshot(at) && `Snapshot ${at}`,
-    past && `Record ${past.state.lsn}${isLatest ? ", the latest" : ` of ${log.to.lsn}`}`,
+    past && `Record ${past.state.lsn}${place}`,
     past?.state.schema_version && `schema v${past.state.schema_version}`,
   ];
   const next = async () => {
@@ -59,7 +66,7 @@ export function timeline(options) {
         buckets: 1,
         limit: 1,
       });
-    // The very next number is quick to find, but a log that was reseeded skips some.
+    // The very next number is quick to find, but a reseed or a reused name skips some.
     const following = past && `r${past.state.lsn + 1}${whose(past.state.moment)}`;
     go(step((await upTo(following).catch(() => upTo(null))).first));
   };
