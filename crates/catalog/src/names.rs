@@ -8,7 +8,6 @@ use crate::group::canvass;
 use crate::{Home, Router, Row, Sql, Timeouts, json};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use tidewater_model::config::Role;
 use tidewater_model::follow::Follow;
@@ -42,15 +41,7 @@ impl Router {
     }
 
     pub(crate) fn remember(&self, name: &str, home: Home) {
-        if self.0.newest_met.fetch_max(home.db.0, Ordering::Relaxed) < home.db.0 {
-            self.0.met_newer.notify_one();
-        }
         self.0.names.insert(name.into(), home);
-    }
-
-    /// Waits until this node has looked up a database with a higher id than any before. It is for one caller.
-    pub async fn meets_newer_database(&self) {
-        self.0.met_newer.notified().await;
     }
 
     pub fn forget(&self, name: &str) {

@@ -26,6 +26,7 @@ pub const RULES: &[(&str, Rule)] = &[
     // Deleted ones and revocations. Live ones are relearnt.
     ("databases", Rule::Merged),
     ("erasures", Rule::Relearnt),
+    ("floors_due", Rule::Relearnt),
     ("forks", union("source, copy")),
     ("formats", Rule::Dropped),
     // Those of finished write-offs, by which their losses are found. The others are relearnt.
@@ -39,6 +40,13 @@ pub const RULES: &[(&str, Rule)] = &[
         },
     ),
     ("jurisdictions", Rule::Relearnt),
+    (
+        "last_lsns",
+        Rule::Added {
+            columns: "db, lsn",
+            ending: "WHERE true ON CONFLICT DO UPDATE SET lsn = max(lsn, excluded.lsn)",
+        },
+    ),
     ("leases", Rule::Relearnt),
     // A write-off that is unfinished, in either catalog, decides again what becomes of each database.
     (

@@ -20,7 +20,6 @@ use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refu
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, DbId, Epoch, Error, GroupId, NodeId, Result};
 use tidewater_net::{CallError, Net, Service};
-use tokio::sync::Notify;
 
 /// At about 100 bytes each. Past it, the least used are looked up again when next asked for.
 const CACHED_NAMES: usize = 500_000;
@@ -42,9 +41,6 @@ pub(crate) struct Shared {
     pub ask_catalog: Batcher<String, Option<Home>>,
     /// When the catalog last failed to give a prompt answer.
     pub catalog_missed: RwLock<Option<Instant>>,
-    /// The highest id that a name has led to.
-    pub newest_met: AtomicU64,
-    pub met_newer: Notify,
 }
 
 /// A database, and the group that it was last known to be in.
@@ -90,7 +86,7 @@ impl Router {
         let (ask_region, region_batches) = batcher();
         let (ask_catalog, catalog_batches) = batcher();
         let names = quick_cache::sync::Cache::new(CACHED_NAMES);
-        let (groups, catalog_missed, newest_met, met_newer) = Default::default();
+        let (groups, catalog_missed) = Default::default();
         let router = Self(Arc::new(Shared {
             net,
             local,
@@ -99,8 +95,6 @@ impl Router {
             ask_region,
             ask_catalog,
             catalog_missed,
-            newest_met,
-            met_newer,
         }));
         router.serve_lookups(region_batches, catalog_batches);
         router.group(GroupId::CATALOG, &router.net().config().catalog);

@@ -17,6 +17,7 @@ const STEPS: &[&str] = &[
     include_str!("format-5.sql"),
     include_str!("format-6.sql"),
     include_str!("format-7.sql"),
+    include_str!("format-8.sql"),
 ];
 const SINCE: &str = "-- Since cluster version ";
 
@@ -38,6 +39,7 @@ pub async fn prepare(
         name: "tidewater.catalog".into(),
         app: None,
         hidden: false,
+        floor: None,
     };
     router
         .call_group(GroupId::CATALOG, GroupCall::Create(vec![database]), Timeouts::COMMIT)

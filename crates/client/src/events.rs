@@ -81,6 +81,8 @@ impl Events {
             (self.heard, self.last_id) = (Instant::now(), event.id.clone().or(self.last_id.take()));
             match &*event.kind {
                 "error" => return Err(Failure::new(200, &event.json()?)),
+                // It only gives the first cursor.
+                "start" => {}
                 _ if event.data.is_empty() => {}
                 _ => return Ok(Some(event)),
             }

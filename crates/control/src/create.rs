@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use tidewater_catalog::batch::Batches;
 use tidewater_catalog::{CATALOG_CLOCK, Sql, Timeouts, json};
-use tidewater_model::home::{GroupCall, GroupReply, NewDatabase};
+use tidewater_model::home::{GroupCall, GroupReply};
 use tidewater_model::{Code, DbId, Error, GroupId, Result, Version, check_name};
 
 const BATCH: usize = 1000;
@@ -46,12 +46,6 @@ impl Wanted {
         check_name("database", &self.name)?;
         check_name("region", &self.region)?;
         self.app.iter().try_for_each(|app| check_name("app", app))
-    }
-}
-
-impl Entry {
-    pub fn as_new(&self) -> NewDatabase {
-        NewDatabase { db: self.db, name: self.name.clone(), app: self.app_id, hidden: self.hidden }
     }
 }
 
@@ -209,7 +203,7 @@ impl Control {
     }
 
     async fn make_in(&self, group: GroupId, entries: &[Entry]) -> Result<HashMap<DbId, Described>> {
-        let call = GroupCall::Create(entries.iter().map(|entry| entry.as_new()).collect());
+        let call = GroupCall::Create(self.as_new(entries).await?);
         let mut reply = self.router().call_group(group, call.clone(), Timeouts::COMMIT).await;
         if reply.as_ref().is_err_and(|error| error.code == Code::Conflict) {
             // An app's first version is still on its way to this group.

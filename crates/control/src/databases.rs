@@ -4,6 +4,7 @@
 
 use crate::Control;
 use crate::driver::ABANDONED_AFTER;
+use crate::floors::noting_last_lsn;
 use crate::layout::route_in;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,8 @@ pub(crate) struct Entry {
     pub app: Option<String>,
     pub state: State,
     pub hidden: bool,
+    /// It is being created, and an earlier database had its name.
+    pub is_new_under_reused_name: bool,
     pub first_region: String,
     pub home: GroupRoute,
 }
@@ -78,8 +81,10 @@ impl Entry {
 
     fn select_through(index: &str, condition: &str) -> Sql {
         Sql::new(format!(
-            "SELECT d.id, d.name, d.app, apps.name, d.state, d.hidden, first.region,
-                home.id, home.region, home.members
+            "SELECT d.id, d.name, d.app, apps.name, d.state, d.hidden,
+                CASE d.state WHEN 'creating' THEN EXISTS (SELECT 1 FROM databases other
+                    WHERE other.name = d.name AND other.state = 'deleted') ELSE 0 END,
+                first.region, home.id, home.region, home.members
              FROM databases d {index} CROSS JOIN groups home ON home.id = d.home
              CROSS JOIN groups first ON first.id = d.first_home LEFT JOIN apps ON apps.id = d.app
              WHERE d.state != 'deleted' AND {condition}"
@@ -94,6 +99,7 @@ impl Entry {
             app: row.get(),
             state: row.get(),
             hidden: row.flag(),
+            is_new_under_reused_name: row.flag(),
             first_region: row.get(),
             home: route_in(row),
         }
@@ -297,11 +303,18 @@ impl Control {
 
     pub(crate) async fn finish_delete(&self, entry: &Entry) -> Result<()> {
         let mut home = self.router().home(entry.db, &entry.home);
-        self.router().call_home(&mut home, GroupCall::Delete(entry.db), Timeouts::SQL).await?;
+        let (reply, _) =
+            self.router().call_home(&mut home, GroupCall::Delete(entry.db), Timeouts::SQL).await?;
         self.router().forget(&entry.name);
         let mark = self.mark_of(home.group()).await?;
         let deleted = advancing(&[entry.db], State::Deleting, State::Deleted, self.now());
-        self.catalog().write([mark, deleted]).await.map(drop)
+        let mut statements = vec![mark, deleted];
+        if let GroupReply::Deleted(lsn) = reply
+            && self.keeps_floors().await?.is_some()
+        {
+            statements.push(noting_last_lsn(entry.db, *lsn));
+        }
+        self.catalog().write_all(statements).await.map(drop)
     }
 
     /// Moves those of `databases` that are in one state to another, and says how many were.

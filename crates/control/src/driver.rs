@@ -11,6 +11,7 @@ use crate::layout::{GroupState, Layout, NodeState, RegionState};
 use crate::placement::{Change, Placement};
 use crate::stages::{Stop, stops_due};
 use crate::survey::Survey;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -55,6 +56,8 @@ pub(crate) enum Job {
     Finalize,
     StopRollout(Stop),
     NoteRows(GroupId),
+    SetFloors,
+    TellOfFloors(GroupId),
 }
 
 impl std::fmt::Display for Job {
@@ -72,6 +75,8 @@ impl std::fmt::Display for Job {
             }
             Self::Spread(app) => write!(f, "publishing {app}"),
             Self::NoteRows(group) => write!(f, "noting what releases changed in group {group}"),
+            Self::SetFloors => write!(f, "skipping the LSNs that reused names have had"),
+            Self::TellOfFloors(group) => write!(f, "telling group {group} about reused names"),
             Self::Finalize => write!(f, "spreading the cluster's version"),
             Self::StopRollout(stop) => write!(f, "stopping the rollout of app {}", stop.app),
         }
@@ -156,10 +161,11 @@ impl Driver {
         jobs.extend(jobs_in(&layout));
         self.start(&jobs, &layout, &BTreeMap::new());
 
-        let (survey, profiles, listed) = futures::join!(
+        let (survey, profiles, listed, are_floors_due) = futures::join!(
             control.survey_all(&layout),
             control.compare_settings(&layout),
-            control.listed_version(Timeouts::STATUS)
+            control.listed_version(Timeouts::STATUS),
+            control.are_floors_due().map(|due| due.ok().flatten().map(|due| *due))
         );
         control.record_jurisdictions(&mut layout).await?;
         control.correct_hosts(&layout, &profiles).await?;
@@ -189,6 +195,7 @@ impl Driver {
         late.extend(stops_due(&survey).map(Job::StopRollout));
         if is_whole {
             late.extend(self.rows_to_note(&survey));
+            late.extend(floor_jobs(are_floors_due, &layout, &survey));
         }
         self.start(&late, &layout, &shifts);
 
@@ -350,6 +357,20 @@ fn jobs_in(layout: &Layout) -> BTreeSet<Job> {
     jobs
 }
 
+/// `are_due` is `None` if the catalog keeps no floors yet, or could not be asked.
+fn floor_jobs(are_due: Option<bool>, layout: &Layout, survey: &Survey) -> Vec<Job> {
+    let is_untold = |group: &GroupId| {
+        survey.groups.get(group).is_some_and(|led| led.status.floors_are_set.is_none())
+    };
+    let homes = layout.homes().map(|route| route.group);
+    let untold = homes.filter(|it| !layout.written_off.contains(it)).filter(is_untold);
+    match are_due {
+        Some(true) => vec![Job::SetFloors],
+        Some(false) => untold.map(Job::TellOfFloors).collect(),
+        None => Vec::new(),
+    }
+}
+
 async fn run_job(control: &Control, job: Job, layout: &Layout, shifts: &[Shift]) -> Result<()> {
     match job {
         Job::Found(group) => control.found(&layout.groups[&group].route).await,
@@ -363,6 +384,8 @@ async fn run_job(control: &Control, job: Job, layout: &Layout, shifts: &[Shift])
         Job::FreeStranded { source, target } => control.free_stranded(source, target).await,
         Job::Spread(app) => control.spread_to_all(&app).await,
         Job::NoteRows(group) => control.note_rows_changed(group).await,
+        Job::SetFloors => control.set_floors().await,
+        Job::TellOfFloors(group) => control.tell_that_floors_are_set(group).await,
         Job::Finalize => control.finish_finalizing().await,
         Job::StopRollout(stop) => control.stop_rollout(stop).await,
     }

@@ -90,6 +90,7 @@ impl Control {
         );
         let (versions, (), ()) =
             ready.map_err(|e| told.into_iter().find_map(Result::err).unwrap_or(e))?;
+        self.tell_that_floors_are_set(route.group).await?;
         let open = Sql::new(
             "UPDATE groups SET state = (
                 SELECT iif(state = 'open', 'open', 'closed') FROM regions WHERE name = region)

@@ -19,6 +19,11 @@ pub(crate) fn least_database(now: Timestamp) -> DbId {
     DbId(if planted("count-ids") { 0 } else { by_clock })
 }
 
+/// SQL for the time at which a database was created, as its `id` shows it.
+pub(crate) fn created_at_sql(id: &str) -> String {
+    format!("({} + {id} / {DATABASES_A_MILLISECOND} * 1000)", START.0)
+}
+
 pub(crate) fn least_app(now: Timestamp) -> AppId {
     AppId(now.since(START).as_secs() as u32)
 }

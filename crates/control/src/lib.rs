@@ -18,6 +18,7 @@ mod earlier;
 mod erasure;
 mod evacuation;
 mod finalize;
+mod floors;
 mod gauges;
 mod groups;
 mod http;

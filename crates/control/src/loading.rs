@@ -51,7 +51,8 @@ impl Control {
             // The version may still be on its way to this group.
             self.give_newest(&entry.home, &self.versions(app).await?).await?;
         }
-        let call = GroupCall::Reserve { database: entry.as_new(), version };
+        let database = self.as_new(std::slice::from_ref(entry)).await?.remove(0);
+        let call = GroupCall::Reserve { database, version };
         self.router().call_group(entry.home.group, call, Timeouts::COMMIT).await?;
         // An evacuation may have moved it meanwhile, or given it up.
         if self.advance(&[entry.db], State::Creating, State::Loading).await? == 0

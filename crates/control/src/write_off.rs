@@ -225,6 +225,7 @@ impl Control {
                 SELECT 1 FROM nodes WHERE state != 'dead'
                 AND config->>'role' = 'edge' AND config->>'region' = regions.name)",
         ];
+        self.review_floors().await?;
         self.catalog().write(statements.map(of_lost)).await?;
         self.nudge_driver();
         Ok(())

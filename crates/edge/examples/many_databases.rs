@@ -86,6 +86,7 @@ impl Node {
                 name: format!("workspace-{n}"),
                 app: Some(APP),
                 hidden: false,
+                floor: None,
             };
             self.call(GroupCall::Create((first..databases.min(first + BATCH)).map(new).collect()));
         }

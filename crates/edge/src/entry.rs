@@ -180,6 +180,10 @@ pub enum Item<'a> {
     Leads(Since<2, NodeId>),
     /// A client is about to read this version of a database from a preview.
     Previewed(Since<3, (DbId, Version)>),
+    /// Sets a database's floor, and logs a skip unless the database is past that.
+    SkipPast(Since<4, (DbId, tidewater_model::Lsn)>),
+    /// Every database under a reused name has its floor, in this group and all others.
+    FloorsAreSet(Since<4, ()>),
 }
 
 /// Bytes that are written from a buffer of their own, and read as a part of their entry.

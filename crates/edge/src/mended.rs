@@ -24,10 +24,10 @@ impl Replica {
                 self.departed.push(db);
             }
             Fix::Reseeded(..) => {}
-            Fix::Drop(_, None) => self.remove(db, Gone { epoch, fate: Fate::Deleted }),
+            Fix::Drop(_, None) => self.remove(db, Gone::new(epoch, Fate::Deleted)),
             Fix::Drop(_, Some((route, epoch))) => {
                 let fate = Fate::MovedTo(self.state.remember_route(&route));
-                self.remove(db, Gone { epoch, fate });
+                self.remove(db, Gone::new(epoch, fate));
             }
         }
     }
@@ -59,6 +59,7 @@ impl Replica {
         let identity = Identity {
             previewed: None,
             newly_failed: None,
+            floor: None,
             name: name.into(),
             app,
             version,
@@ -89,7 +90,7 @@ impl Replica {
     pub fn delete_stub(&mut self, db: DbId) {
         let Some(Stub { app, version, last, .. }) = self.state.stubs.remove(&db) else { return };
         let Position { epoch, lsn } = last.position;
-        self.state.gone.insert(db, Gone { epoch, fate: Fate::Deleted });
+        self.state.gone.insert(db, Gone::new(epoch, Fate::Deleted));
         self.buffer.push(Record {
             db,
             epoch,

@@ -21,7 +21,8 @@ use tidewater_model::changes::Changes;
 use tidewater_model::home::{NewDatabase, Verdict, WholeCopy};
 use tidewater_model::memory::NO_DATABASE;
 use tidewater_model::planted::planted;
-use tidewater_model::record::{Cause, Event, Record};
+use tidewater_model::record::{Cause, Event, Record, lsn_of_skip};
+use tidewater_model::updates::Since;
 use tidewater_model::{DbId, Epoch, GroupId, Lsn, Position, Timestamp};
 use tidewater_replication::{IncarnationId, Index, LogId};
 
@@ -215,7 +216,7 @@ impl Replica {
             Item::Bar(db) => {
                 self.delete_stub(db);
                 if self.state.highest_epoch(db) == Epoch(0) {
-                    self.state.gone.insert(db, Gone { epoch: Epoch(1), fate: Fate::Deleted });
+                    self.state.gone.insert(db, Gone::new(Epoch(1), Fate::Deleted));
                 }
             }
             Item::Reveal(db) => self.amend(db, |identity| identity.hidden = Hidden::No),
@@ -239,6 +240,10 @@ impl Replica {
                 identity.previewed =
                     identity.previewed.filter(|it| **it > *version).or(Some(version));
             }),
+            Item::SkipPast(skip) => {
+                self.skip_past(skip.into_inner().0, skip.map(|(_, floor)| floor))
+            }
+            Item::FloorsAreSet(since) => self.state.floors_are_set = Some(since.map(|()| true)),
             Item::Leads(leader) => self.state.note_leader(leader),
             Item::SplitQueues { shards } => self.buffer.split(shards),
             Item::Confirmed { versions, queues } => {
@@ -353,7 +358,7 @@ impl Replica {
     }
 
     fn create(&mut self, new: NewDatabase, hidden: Hidden, effect: &Effect<'_>, bytes: &Bytes) {
-        let NewDatabase { db, name, app, .. } = new;
+        let NewDatabase { db, name, app, floor, .. } = new;
         if self.state.closed || self.state.highest_epoch(db) > Epoch(0) {
             return;
         }
@@ -371,6 +376,7 @@ impl Replica {
             changed_at: Timestamp(0),
             previewed: None,
             newly_failed: None,
+            floor: None,
         };
         let position = Position { epoch: Epoch(1), lsn: Lsn(0) };
         let stored = self.state.new_file();
@@ -381,6 +387,23 @@ impl Replica {
             _ => Event::Create { name, group, region },
         };
         self.write(db, Position { lsn: Lsn(1), ..position }, event, effect, bytes);
+        floor.into_iter().for_each(|floor| self.skip_past(db, floor));
+    }
+
+    fn skip_past(&mut self, db: DbId, floor: Since<4, Lsn>) {
+        let here = self.state.databases.get_mut(&db);
+        let Some(database) = here.filter(|it| it.sealed_for.is_none()) else { return };
+        database.identity.floor =
+            database.identity.floor.filter(|it| **it > *floor).or(Some(floor));
+        let last = database.position.lsn;
+        if let Some(lsn) = lsn_of_skip(last, *floor) {
+            database.position.lsn = lsn;
+            self.buffer.push(database.append(
+                db,
+                self.state.time,
+                Event::Skip(floor.map(|_| last)),
+            ));
+        }
     }
 
     fn complete(&mut self, db: DbId, WholeCopy { as_of, changes, parts }: WholeCopy) {
@@ -398,7 +421,9 @@ impl Replica {
         {
             let epoch = database.position.epoch;
             self.log_event(db, Event::Delete);
-            self.remove(db, Gone { epoch, fate: Fate::Deleted });
+            let last_lsn = self.state.databases[&db].position.lsn;
+            let last_lsn = Since::new(self.state.cluster_version, last_lsn);
+            self.remove(db, Gone { last_lsn, ..Gone::new(epoch, Fate::Deleted) });
         }
     }
 

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use tidewater_model::home::{GroupRoute, Leaders};
 use tidewater_model::mend::Stub;
 use tidewater_model::updates::{ClusterVersion, Since};
-use tidewater_model::{AppId, Code, DbId, Epoch, Error, Position, Term, Timestamp, Version};
+use tidewater_model::{AppId, Code, DbId, Epoch, Error, Lsn, Position, Term, Timestamp, Version};
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct State {
@@ -54,6 +54,9 @@ pub struct State {
     pub leaders: Option<Leaders>,
     #[serde(default)]
     pub upgraded_rows: UpgradedRows,
+    /// Once it is true, a database with no [`Identity::floor`] needs none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floors_are_set: Option<Since<4, bool>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,6 +88,9 @@ pub struct Identity {
     /// It lapses once the rollout has been resumed more often than this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub newly_failed: Option<Since<3, (Version, u64)>>,
+    /// The highest LSN that earlier databases of its name may have had. Its log is past that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floor: Option<Since<4, Lsn>>,
 }
 
 impl Identity {
@@ -122,6 +128,15 @@ pub struct Gone {
     /// No step for this epoch, or an earlier one, has any effect here.
     pub epoch: Epoch,
     pub fate: Fate,
+    /// The LSN of the record that deleted it here.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_lsn: Option<Since<4, Lsn>>,
+}
+
+impl Gone {
+    pub fn new(epoch: Epoch, fate: Fate) -> Self {
+        Self { epoch, fate, last_lsn: None }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -102,7 +102,11 @@ impl Allowance {
 pub fn is_write(event: &Event) -> bool {
     !matches!(
         event,
-        Event::Upgrade | Event::LargeUpgrade { .. } | Event::Seal { .. } | Event::Adopt { .. }
+        Event::Upgrade
+            | Event::LargeUpgrade { .. }
+            | Event::Seal { .. }
+            | Event::Adopt { .. }
+            | Event::Skip(_)
     )
 }
 

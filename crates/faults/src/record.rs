@@ -379,6 +379,8 @@ pub enum Answer {
         tag: i64,
     },
     Rows(Table),
+    /// A read under a reused name, and the LSN that its reply named.
+    RowsAt(Table, Option<i64>),
     Heard(Heard),
     Lake {
         snapshot: u64,

@@ -135,7 +135,7 @@ fn hand_over(
 ) -> Result<()> {
     let Database { db, app, version, .. } = *database;
     let rebuilt = Rebuilt {
-        database: NewDatabase { db, name: database.name.clone(), app, hidden: false },
+        database: NewDatabase { db, name: database.name.clone(), app, hidden: false, floor: None },
         version,
         tokens_revoked_before: *tokens_revoked_before,
         follows: database.last.link(),

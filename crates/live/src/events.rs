@@ -3,7 +3,6 @@
 use crate::{Cursor, Follower, Outlet, Pace, RowChange, Transaction};
 use bytes::Bytes;
 use std::convert::Infallible;
-use std::pin::pin;
 use std::time::Duration;
 use tidewater_model::changes::{Key, Op};
 use tidewater_model::record::Record;
@@ -24,8 +23,7 @@ pub fn of_error(error: &Error) -> String {
 }
 
 impl Follower {
-    /// Fails if the stream would at once. It opens with the cursor as an id, so that a listener who is
-    /// cut off before the first event resumes from there.
+    /// Fails if the stream would at once.
     pub async fn into_events(mut self) -> Result<mpsc::Receiver<Bytes>> {
         if let Some(first) = self.check().await? {
             self.check_release(&first, self.version).await?;
@@ -39,30 +37,27 @@ impl Follower {
     }
 
     async fn send_events(mut self, outlet: &mut Outlet) -> Result<Infallible> {
-        self.send_cursor(outlet).await?;
-        let mut plain_ids_end = pin!(self.plain_ids_end());
+        self.send_start(outlet).await?;
         loop {
             let before = self.version;
-            let next = tokio::select! {
-                biased;
-                () = &mut plain_ids_end, if !self.is_named_in_ids => None,
-                next = outlet.while_waiting(self.next()) => Some(next?),
-            };
-            let Some(transaction) = next else {
-                self.is_named_in_ids = true;
-                self.send_cursor(outlet).await?;
-                continue;
-            };
+            let transaction = outlet.while_waiting(self.next()).await?;
             outlet.while_waiting(self.check_release(&transaction, before)).await?;
             let id = self.id_of(transaction.record().lsn);
             Box::pin(send_unless_revoked(outlet, id, &transaction)).await?;
         }
     }
 
-    /// An id with no data, which a listener keeps though it hears no event.
-    async fn send_cursor(&self, outlet: &mut Outlet) -> Result<()> {
+    /// Gives the first cursor, so that a listener who is cut off before the first transaction resumes
+    /// from there. Some clients ignore an id that has no data, so a listener who has no cursor yet gets
+    /// it in an event. That reads as a transaction with no changes, if the listener ignores its name.
+    async fn send_start(&self, outlet: &mut Outlet) -> Result<()> {
         let id = self.id_of(self.cursor()).to_string();
-        outlet.raw(RETRY).raw("\nid: ").raw(&id).end_event().await
+        outlet.raw(RETRY).raw("\nid: ").raw(&id);
+        if self.wanted.after.is_none() {
+            outlet.raw("\nevent: start\ndata: ").raw(r#"{"cursor":"#).json(id);
+            outlet.raw(r#","lsn":"#).json(self.cursor()).raw(r#","changes":[]}"#);
+        }
+        outlet.end_event().await
     }
 }
 
@@ -109,6 +104,9 @@ impl<'a> Event<'a> {
     /// The caller has opened the object of its `data`.
     pub fn begin(outlet: &'a mut Outlet, record: &Record) -> Self {
         outlet.raw(r#""lsn":"#).json(record.lsn).raw(r#","time":"#).json(record.time.to_string());
+        if let Some(from) = record.event.skipped_from() {
+            outlet.raw(r#","after":"#).json(from);
+        }
         outlet.raw(r#","schema_version":"#).json(record.version);
         outlet.raw(r#","cause":"#).json(record.cause.map(|cause| cause.name()));
         outlet.raw(if record.own_schema.is_some() { r#","ddl":true"# } else { "" });

@@ -46,7 +46,8 @@ pub struct Follower {
     own_schema: Option<Arc<Schema>>,
     /// The database's version as of the cursor, once it is known.
     pub(crate) version: Option<Version>,
-    pub(crate) is_named_in_ids: bool,
+    /// The ids of the records up to here also name the database.
+    pub(crate) floor: Lsn,
     /// The last withdrawn version that is known not to have taken the wanted one with it.
     outlasted: Option<Version>,
 }
@@ -65,7 +66,7 @@ impl Live {
             subscription: self.subscribe(&wanted.name, &home, last),
             own_schema: (cursor == Lsn(0)).then(Arc::default),
             version: (cursor == last).then_some(standing.version),
-            is_named_in_ids: false,
+            floor: Lsn(0),
             outlasted: None,
             page: None,
             wanted,
@@ -131,6 +132,9 @@ impl Follower {
     pub async fn next(&mut self) -> Result<Transaction> {
         let transaction = self.peek().await?;
         self.cursor = transaction.record().lsn;
+        if let Some(from) = transaction.record().event.skipped_from() {
+            self.floor = from;
+        }
         self.version = Some(transaction.record().version);
         self.own_schema.clone_from(&transaction.own_schema);
         self.page.take_if(|page| page.last() <= self.cursor);
@@ -163,7 +167,7 @@ impl Follower {
 
     async fn peek(&mut self) -> Result<Transaction> {
         let page = self.next_page().await?;
-        let place = page.place_of(self.cursor.next()).expect("the page has the next record");
+        let place = page.place_after(self.cursor).expect("the page has the next record");
         let record = &page.records[place];
         self.admit(record)?;
         let (schema, stored_schema) = self.schemas_at(record.version).await?;
@@ -189,7 +193,7 @@ impl Follower {
             if let Some(page) = self.page.take().filter(|page| page.memory.check().is_ok()) {
                 return Ok(self.page.insert(page).clone());
             }
-            let page = match inbox.take(self.cursor.next()) {
+            let page = match inbox.take(self.cursor) {
                 (Some(page), _) => page,
                 (_, heard) if self.cursor < heard.last.max(self.standing.position.lsn) => {
                     let read = || self.live.page(&self.wanted.name, &self.home, self.cursor);

@@ -44,12 +44,13 @@ impl Inbox {
         self.stirred.notify_one();
     }
 
-    /// The page that has a record, if that is here. Earlier ones are dropped.
-    pub fn take(&self, lsn: Lsn) -> (Option<Arc<Page>>, Heard) {
+    /// The page that has the record after a cursor, if that is here. Earlier ones are dropped.
+    pub fn take(&self, cursor: Lsn) -> (Option<Arc<Page>>, Heard) {
         let mut state = self.state.lock();
-        while let Some(page) = state.pages.pop_front_if(|page| page.records[0].lsn <= lsn) {
+        while let Some(page) = state.pages.pop_front_if(|page| page.records[0].previous() <= cursor)
+        {
             state.bytes -= page.memory.bytes();
-            if page.last() >= lsn {
+            if page.place_after(cursor).is_some() {
                 return (Some(page), state.heard);
             }
         }

@@ -8,11 +8,10 @@
 //! A [`Follower`] is a cursor, and takes only the record after it. News merely saves it from asking. So
 //! whatever is lost, doubled or dropped on the way costs time, and leaves no gap and no repeat.
 
+mod cursor;
 pub mod events;
-mod first_names;
 mod follower;
 mod inbox;
-mod namesakes;
 mod outlet;
 mod own_schema;
 mod pages;
@@ -20,14 +19,13 @@ mod releases;
 mod transaction;
 mod watches;
 
+pub use cursor::{Cursor, LAST_RECORD};
 pub use follower::{Follower, Wanted};
-pub use namesakes::{Cursor, LAST_RECORD};
 pub use outlet::{Outlet, Pace};
 pub use transaction::{RowChange, Transaction};
 
 use quick_cache::sync::Cache;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use tidewater_catalog::{Home, Router, Timeouts};
 use tidewater_model::follow::{Follow, Followed, Standing};
 use tidewater_model::home::{GroupCall, GroupReply};
@@ -36,7 +34,6 @@ use tidewater_model::{AppId, Code, DbId, Result, Version};
 use tokio::runtime::{Builder, Handle};
 
 const CACHED_SCHEMAS: usize = 128;
-const CACHED_NAMESAKES: usize = 65_536;
 /// Events are made here, so that serving threads have only to write them out.
 const THREADS: usize = 2;
 
@@ -51,12 +48,6 @@ struct Shared {
     pages: pages::Pages,
     /// By a digest too, since a reseed may give a version's number out again.
     schemas: Cache<(AppId, Version, u64), Arc<Schema>>,
-    /// The earlier databases that had each one's name.
-    namesakes: Cache<DbId, Vec<namesakes::Namesake>>,
-    /// The same, as it was learned ahead of need.
-    surveyed_namesakes: Cache<DbId, Vec<namesakes::Namesake>>,
-    first_names: first_names::FirstNames,
-    counts_namesakes: AtomicBool,
 }
 
 impl Live {
@@ -65,19 +56,7 @@ impl Live {
         let runtime = runtime.worker_threads(THREADS).thread_name("live").enable_all().build()?;
         let runtime = Box::leak(Box::new(runtime)).handle().clone();
         let ((watches, pages), schemas) = (Default::default(), Cache::new(CACHED_SCHEMAS));
-        let (namesakes, first_names) = (Cache::new(CACHED_NAMESAKES), Default::default());
-        let shared = Shared {
-            router,
-            runtime,
-            watches,
-            pages,
-            schemas,
-            namesakes,
-            first_names,
-            surveyed_namesakes: Cache::new(CACHED_NAMESAKES),
-            counts_namesakes: false.into(),
-        };
-        Ok(Self(Arc::new(shared)))
+        Ok(Self(Arc::new(Shared { router, runtime, watches, pages, schemas })))
     }
 
     async fn ask(&self, home: &Home, call: Follow) -> Result<Followed> {

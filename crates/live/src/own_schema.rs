@@ -35,7 +35,7 @@ impl Live {
             match self.read_at_home(home, after).await? {
                 Followed::InLake { until } => (after, last) = (Lsn(until.0 - 1), Change::Unknown),
                 Followed::Records(records) => {
-                    for record in records.into_iter().take_while(|record| record.lsn <= to) {
+                    for record in records.into_iter().take_while(|record| record.previous() < to) {
                         (after, last) = (record.lsn, record.own_schema.map_or(last, Change::To));
                     }
                 }

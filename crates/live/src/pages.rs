@@ -35,9 +35,9 @@ impl Page {
         Arc::new(Self { records, memory })
     }
 
-    pub fn place_of(&self, lsn: Lsn) -> Option<usize> {
-        let place = lsn.0.checked_sub(self.records.first()?.lsn.0)? as usize;
-        (self.records.get(place)?.lsn == lsn).then_some(place)
+    /// The place of the record that comes next after a cursor.
+    pub fn place_after(&self, cursor: Lsn) -> Option<usize> {
+        self.records.binary_search_by_key(&cursor, Record::previous).ok()
     }
 
     pub fn last(&self) -> Lsn {

@@ -64,7 +64,7 @@ impl Follower {
     async fn version_at(&self, lsn: Lsn) -> Option<Version> {
         let (live, name) = (&self.live, &self.wanted.name);
         if let Ok(page) = live.page(name, &self.home, Lsn(lsn.0 - 1)).await {
-            return page.place_of(lsn).map(|place| page.records[place].version);
+            return page.place_after(Lsn(lsn.0 - 1)).map(|place| page.records[place].version);
         }
         // The state that a record left outlasts the record.
         let sql = Sql::new("SELECT in_force FROM cluster_version");

@@ -78,6 +78,10 @@ pub struct Standing {
     pub version: Version,
     /// The app's newest version, and its digest, which stands for all those before it too.
     pub newest: (Version, u64),
+    /// The highest LSN that earlier databases of its name may have had, or zero if there were none.
+    /// It is `None` while only the catalog can tell.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floor: Option<Since<4, Lsn>>,
 }
 
 /// What has happened to a database since the last news of it.

@@ -107,6 +107,10 @@ pub enum GroupCall {
     Finalize(ClusterVersion),
     /// Replies `Followed`.
     Follow(Follow),
+    /// Replies `Done` once the database has this floor or a higher one, and its log is past that.
+    SkipPast(Since<4, (DbId, Lsn)>),
+    /// Replies `Done` once the group has logged that every database under a reused name has its floor.
+    FloorsAreSet(Since<4, ()>),
 }
 
 /// What a database's new token must say.
@@ -141,6 +145,8 @@ pub enum GroupReply {
     Mended(Mended),
     TokenTerms(TokenTerms),
     Followed(Followed),
+    /// The LSN of the record that deleted the database.
+    Deleted(Since<4, Lsn>),
 }
 
 /// What becomes of the copy of a database that was sealed for a group that is lost for good.
@@ -219,6 +225,9 @@ pub struct NewDatabase {
     pub app: Option<AppId>,
     /// A copy, which is left out of [`NodeCall::Locate`] until it is complete.
     pub hidden: bool,
+    /// The highest LSN that earlier databases of this name may have had. The new one skips past it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floor: Option<Since<4, Lsn>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -290,6 +299,9 @@ pub struct GroupStatus {
     pub cluster_version: ClusterVersion,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leaders: Option<Leaders>,
+    /// Whether it has logged [`GroupCall::FloorsAreSet`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floors_are_set: Option<Since<4, bool>>,
 }
 
 /// A group's last few leaders, newest first, each with the time at which it began.

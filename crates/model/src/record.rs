@@ -6,6 +6,7 @@ use crate::changes::Changes;
 use crate::lineage::Link;
 use crate::planted::planted;
 use crate::schema::Schema;
+use crate::updates::Since;
 use crate::{AppId, DbId, Epoch, GroupId, Lsn, Position, Timestamp, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -76,6 +77,11 @@ impl Event {
         }
     }
 
+    /// For a skip, the LSN of the record before it.
+    pub fn skipped_from(&self) -> Option<Lsn> {
+        if let Self::Skip(from) = self { Some(**from) } else { None }
+    }
+
     pub fn is_part(&self) -> bool {
         matches!(self, Self::Part { .. })
     }
@@ -109,7 +115,12 @@ impl Record {
         Link { position: self.position(), time: self.time }
     }
 
-    /// Whether it is the next record after `last`. Only a reseed may skip LSNs.
+    /// The LSN of the record before this one. For a reseed that is unknown, and this is only a bound.
+    pub fn previous(&self) -> Lsn {
+        self.event.skipped_from().unwrap_or(Lsn(self.lsn.0.saturating_sub(1)))
+    }
+
+    /// Whether it is the next record after `last`. Only a reseed or a skip may leave out LSNs.
     pub fn continues(&self, last: Link) -> bool {
         let (Position { epoch, lsn }, is_reseed) =
             (last.position, matches!(self.event, Event::Reseed(_)));
@@ -117,7 +128,8 @@ impl Record {
             true => self.lsn > lsn && self.epoch > epoch && self.follows == last.time,
             false => {
                 let is_chained = [Timestamp(0), last.time].contains(&self.follows);
-                self.lsn == lsn.next()
+                self.lsn > lsn
+                    && self.previous() == lsn
                     && self.epoch >= epoch
                     && (is_chained || planted("trust-the-lsn"))
             }
@@ -180,6 +192,18 @@ pub enum Event {
         name: String,
         first_sequence: u32,
     },
+    /// Takes the log past every LSN that earlier databases of the same name have had. It changes no
+    /// rows, and holds the LSN of the record before it.
+    Skip(Since<4, Lsn>),
+}
+
+/// The LSN of the skip that follows the record `last`, if a name's earlier databases may have reached
+/// `floor`. It is `None` if the log is past them already.
+///
+/// The floor is added to the database's own count. A recovered database therefore stays ahead of its
+/// own lost records, even if an earlier skip was lost with them.
+pub fn lsn_of_skip(last: Lsn, floor: Lsn) -> Option<Lsn> {
+    (last <= floor).then(|| Lsn(floor.0 + last.0 + 1))
 }
 
 /// Names a part before the lake has it. It is random.

@@ -65,7 +65,7 @@ async fn dating_error(sim: &Sim, db: DbId) -> Duration {
     // A write may be dated after its reply by the uncertainty, so the lake can pass the reply without it.
     let held = sim.world().store.ledger.watermark(db);
     until(sim, |world| world.store.ledger.watermark(db) >= lsn).await;
-    let time = sim.world().store.ledger.logs[&db].records[lsn.0 as usize - 1].time;
+    let time = sim.world().store.ledger.logs[&db].record(lsn).expect("the lake has it").time;
     tracing::debug!(%lsn, %sent, %answered, dated = %time, lake_held = %held, "a write's time");
     sent.since(time).max(time.since(answered))
 }

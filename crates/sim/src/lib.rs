@@ -18,6 +18,7 @@ mod edges;
 mod endings;
 mod erasures;
 mod faults;
+mod floors;
 mod lakes;
 mod leases;
 mod listeners;

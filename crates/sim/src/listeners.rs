@@ -85,7 +85,10 @@ impl Listener {
     fn hear(&self, db: DbId, mut cursor: Lsn, records: Vec<Record>) -> Lsn {
         for record in records {
             let lsn = record.lsn;
-            assert!(lsn == cursor.next(), "listeners: record {lsn} of {db} came after {cursor}");
+            assert!(
+                record.previous() == cursor,
+                "listeners: record {lsn} of {db} came after {cursor}"
+            );
             reached("listener: record heard");
             self.sim.world().heard.push(record);
             cursor = lsn;
@@ -96,7 +99,7 @@ impl Listener {
 
 pub fn check(heard: &[Record], ledger: &Ledger) {
     for record @ Record { db, lsn, .. } in heard {
-        let kept = ledger.logs.get(db).and_then(|log| log.records.get(lsn.0 as usize - 1));
+        let kept = ledger.logs.get(db).and_then(|log| log.record(*lsn));
         assert!(kept == Some(record), "listeners: record {lsn} of {db} is not what was committed");
     }
 }

@@ -147,7 +147,13 @@ pub async fn create(sim: &Sim, group: GroupId) {
     let db = DbId(sim.world().next_serial() + 1);
     let app = sim.chance(0.8).then_some(APP);
     tracing::info!("creating database {db} in group {group}");
-    let new = NewDatabase { db, name: format!("db-{db}"), app, hidden: false };
+    let new = NewDatabase {
+        db,
+        name: format!("db-{db}"),
+        app,
+        hidden: false,
+        floor: crate::floors::at_creation(db),
+    };
     insist(sim, group, GroupCall::Create(vec![new])).await;
     if app.is_none() {
         let request = SqlRequest::single(Statement::new(app::TABLE, Vec::new()));
@@ -196,6 +202,9 @@ pub async fn move_databases(sim: &Sim, from: GroupId, databases: Vec<DbId>, targ
     let to = target.group;
     let db = databases[0];
     crowd(sim, db);
+    if sim.world().directory.databases.contains_key(&db) {
+        crate::floors::set_late(sim, db);
+    }
     if sim.world().directory.databases.contains_key(&db) && sim.chance(0.4) {
         sim.spawn(async move |sim| ask_both_homes(&sim, db, from, to).await);
     }

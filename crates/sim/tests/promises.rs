@@ -89,6 +89,8 @@ fn the_promises_hold_under_faults() {
         "listener: records read at the home",
         "listener: watch lost",
         "move: A to B to A",
+        "skip: at a creation",
+        "skip: in a database in use",
         "request: repeated with its key after a move",
         "statement: BUFFER_FULL",
         "statement: SCHEMA_LOCKED",

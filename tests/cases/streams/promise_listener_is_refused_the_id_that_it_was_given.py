@@ -1,10 +1,6 @@
 """A listener that gives its event's id back as it came is refused, if it began while the catalog was away.
 
-F1, and docs/live.md: "If an earlier database had the name, ids are such as `118-db42`". A node that has
-restarted and can't reach the catalog gives plain ids for the whole life of the stream. They are refused
-with PAST_RETENTION once the catalog is back, so a browser's `EventSource` closes and must reload.
-
-Cause: the last arm of `Follower::identify` in crates/live/src/namesakes.rs takes a timeout for a first name.
+F1. The home knows how far the name's earlier databases went, so the ids need no catalog.
 
 With --control, the region is not cut off.
 """
@@ -32,7 +28,8 @@ with nodes.three_regions() as c:
     near = nodes.through(c, edge[0])
     time.sleep(5)
     near.rows("acme", "INSERT INTO jobs VALUES (NULL)")
-    given = next(events(near.url, "/db/acme/changes?after=0"))[1]
+    _, given, start = next(events(near.url, "/db/acme/changes"))
+    near.rows("acme", "INSERT INTO jobs VALUES (NULL)")
     nodes.dev(c, "heal")
     assert until(lambda: c.cli("status").returncode == 0, 60)
 
@@ -40,4 +37,4 @@ with nodes.three_regions() as c:
         event = next(events(c.url, "/db/acme/changes", given))[2]
     except Failure as failure:
         finish(False, f"the id {given} was refused with {failure}")
-    finish(event["lsn"] == 2, f"after the id {given} came record {event['lsn']}")
+    finish(event["lsn"] == start["lsn"] + 1, f"after the id {given} came record {event['lsn']}")

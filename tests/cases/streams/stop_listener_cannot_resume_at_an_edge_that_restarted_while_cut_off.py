@@ -1,6 +1,6 @@
 """An edge that has restarted in a region that is cut off serves SQL, but resumes no admin's or app's listener.
 
-F1 and P9. Only the catalog can tell it that the name was never used before. Tidewater 0.4.0 doesn't ask.
+F1 and P9. Its group must know without the catalog that the name was never used before.
 """
 
 import nodes
@@ -11,9 +11,10 @@ with nodes.three_regions() as c:
     c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY)")
     c.create("acme", "field")
     near = nodes.restarted_while_cut_off(c)
-    near.rows("acme", "INSERT INTO jobs VALUES (NULL)")
+    for _ in range(2):
+        near.rows("acme", "INSERT INTO jobs VALUES (NULL)")
     try:
-        event = next(events(near.url, "/db/acme/changes", "1"))[2]
+        event = next(events(near.url, "/db/acme/changes", "2"))[2]
     except Failure as failure:
         finish(False, f"the listener was refused with {failure}")
-    finish(event["lsn"] == 2, f"the listener heard {event}")
+    finish(event["lsn"] == 3, f"the listener heard {event}")

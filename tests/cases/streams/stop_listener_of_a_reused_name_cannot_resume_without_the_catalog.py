@@ -1,6 +1,6 @@
 """Under a reused name, a plain LSN that no earlier database reached is refused while the catalog is away.
 
-Promise F1. It rests on timing, since nothing shows when a node has surveyed the names. In the control, no link is cut.
+Promise F1. In the control, no link is cut.
 """
 
 import time

@@ -3,7 +3,7 @@
 It happens once it has renewed its token while a record was waiting, and with one token that has
 `history` while it catches up. No cursor of the earlier database is involved.
 Promise: F1; CHANGELOG, "Resume with the id as it came".
-So under a reused name, an own token's ids must name the database too. With --control, the name is new.
+With --control, the name is new.
 """
 
 import sys

@@ -1,6 +1,6 @@
 """An admin's or an app's token can't listen after a plain LSN if an earlier database of the name was written off.
 
-F1. Nothing says how far that one had got, so any LSN may be its own. Tidewater 0.4.0 serves the listener.
+F1. The position of a read is a cursor, and no LSN that the earlier database can have had is one.
 """
 
 from harness import finish
@@ -17,8 +17,11 @@ with started({"us-east": 3, "eu-west": 3, "ap-south": 3}) as s:
     s.create("acme")
     for n in range(20):
         s.rows("acme", f"INSERT INTO jobs VALUES ({n}, 'new')")
-    connection = s.connect("us-east-1", 30)
-    headers = {"Authorization": f"Bearer {s.token}"}
-    connection.request("GET", "/db/acme/changes?after=20", headers=headers)
-    reply = connection.getresponse()
-    finish(reply.status == 200, f"the listener got status {reply.status}")
+    position = s.manage("GET", "databases/acme")["lsn"]
+    statuses = list[int]()
+    for after in (position, 20):
+        connection = s.connect("us-east-1", 30)
+        headers = {"Authorization": f"Bearer {s.token}"}
+        connection.request("GET", f"/db/acme/changes?after={after}", headers=headers)
+        statuses.append(connection.getresponse().status)
+    finish(statuses == [200, 410], f"after {position} and 20, the listener got {statuses}")

@@ -3,11 +3,7 @@
 The earlier one ended at record 2, and the cursor is past 20. A server that reads its rows, and listens
 after the LSN in that reply's `Tidewater-Position`, is told to reload each time. Tidewater 0.4.0 serves it.
 
-Promise: F1, and docs/live.md, `GET /db/acme/changes?after=LSN`, where a plain LSN is refused only "if the
-earlier database may have reached it".
-
-Cause: crates/live/src/namesakes.rs, `may_have_had` takes a database that is erased or expired to have reached
-every LSN, and the catalog keeps its name for good. In the control, the earlier database is only deleted.
+Promise F1. In the control, the earlier database is only deleted.
 """
 
 from harness import Failure, cluster, finish

@@ -60,7 +60,7 @@ pub fn following<'a>(
     records: impl IntoIterator<Item = &'a Record>,
 ) -> impl Iterator<Item = (u64, &'a Record)> {
     records.into_iter().scan((after, 0), |(last, bytes), record| {
-        let is_next = record.lsn == std::mem::replace(last, record.lsn).next();
+        let is_next = record.previous() == std::mem::replace(last, record.lsn);
         let before = std::mem::replace(bytes, *bytes + weight(record));
         (is_next && record.event.parts().is_empty()).then_some((before, record))
     })

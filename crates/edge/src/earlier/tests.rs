@@ -16,6 +16,7 @@ pub(crate) fn database(db: DbId) -> Database {
     let identity = Identity {
         previewed: None,
         newly_failed: None,
+        floor: None,
         name: db.to_string().into(),
         app: None,
         version: Version(0),

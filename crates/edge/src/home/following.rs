@@ -82,6 +82,8 @@ impl Home<'_> {
             return Err(Code::NotHome.error("the database is moving: try again"));
         }
         let (app, version) = (identity.app, identity.version);
+        let floor =
+            identity.floor.or(self.replica.state.floors_are_set.map(|it| it.map(|_| Lsn(0))));
         if let Some(app) = app.filter(|_| asked.is_some()) {
             self.admit_client((app, db), asked)?;
         }
@@ -90,7 +92,7 @@ impl Home<'_> {
             self.app_of(db).ok_or_else(no_app)?.admit(asked)?;
         }
         let newest = self.app_of(db).and_then(|app| app.last().map(|it| (it.version, it.digest)));
-        Ok(Standing { position, app, version, newest: newest.unwrap_or_default() })
+        Ok(Standing { position, app, version, newest: newest.unwrap_or_default(), floor })
     }
 
     fn read_records(&mut self, call: CallId, db: DbId, after: Lsn) {
@@ -228,9 +230,9 @@ fn page(after: Lsn, records: &[&Record], end: Lsn) -> Result<Followed, Error> {
     let page = Vec::from_iter(next.map(|it| it.1.clone()));
     match records.iter().find(|record| record.event.parts().is_empty()) {
         _ if !page.is_empty() => Ok(Followed::Records(page)),
-        Some(first) if first.lsn == after.next() && is_too_large(first) => {
+        Some(first) if first.previous() == after && is_too_large(first) => {
             Err(follow::too_large(first.lsn))
         }
-        first => Ok(Followed::InLake { until: first.map_or(end, |it| it.lsn) }),
+        first => Ok(Followed::InLake { until: first.map_or(end, |it| it.previous().next()) }),
     }
 }

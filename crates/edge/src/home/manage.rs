@@ -13,9 +13,10 @@ use std::sync::Arc;
 use tidewater_engine::{Commit, Context, MemoryPages};
 use tidewater_model::home::{GroupCall, GroupReply, NewDatabase, Refusal, TokenTerms, Turn};
 use tidewater_model::limits::CLOCK_SKEW;
-use tidewater_model::updates::ClusterVersion;
+use tidewater_model::record::lsn_of_skip;
+use tidewater_model::updates::{ClusterVersion, Since};
 use tidewater_model::versions::StoredVersion;
-use tidewater_model::{AppId, Code, DbId, Epoch, GroupId, NodeId, Timestamp};
+use tidewater_model::{AppId, Code, DbId, Epoch, GroupId, Lsn, NodeId, Timestamp};
 use tidewater_replication::Disk;
 
 /// What a call needs next.
@@ -25,6 +26,8 @@ pub(super) enum Need {
     Log(Item<'static>),
     /// The call is done once this is applied, whatever later items change.
     LogOnce(Item<'static>),
+    /// Look again once this proposal is applied.
+    Await(Ticket),
     /// Look again once the database's lock is free.
     Queue(DbId),
     /// Look again shortly, or give up for this reason.
@@ -69,7 +72,16 @@ impl Home<'_> {
             }
             GroupCall::Complete(db, copy) => self.complete_copy(*db, copy),
             GroupCall::Abandon(db) => self.abandon_copy(*db),
-            GroupCall::Delete(db) => self.delete(*db),
+            GroupCall::Delete(db) => {
+                match self.replica.state.gone.get(db).and_then(|gone| gone.last_lsn) {
+                    Some(lsn) if !self.replica.state.stubs.contains_key(db) => {
+                        Ok(Need::Reply(GroupReply::Deleted(lsn)))
+                    }
+                    _ => self.delete(*db),
+                }
+            }
+            GroupCall::SkipPast(skip) => self.skip_past(*skip),
+            GroupCall::FloorsAreSet(since) => Ok(Need::LogOnce(Item::FloorsAreSet(*since))),
             GroupCall::Describe(db) => self.amend(*db, |_| None).map(|need| match need {
                 Need::Reply(_) => Need::Reply(self.describe([*db])),
                 other => other,
@@ -117,6 +129,7 @@ impl Home<'_> {
                 let ticket = self.log(&item);
                 self.answer(&call, ticket, Ok(GroupReply::Done));
             }
+            Ok(Need::Await(ticket)) => self.again_after(ticket, call),
             Ok(Need::Queue(db)) => self.enqueue(db, call),
             Ok(Need::Park(reason)) => self.park(call, reason),
         }
@@ -258,6 +271,24 @@ impl Home<'_> {
             Err(_) if self.replica.state.gone.contains_key(&db) => DONE,
             Err(_) => Ok(Need::Log(Item::Bar(db))),
         }
+    }
+
+    /// The skip takes the database's next place in the log, so no transaction may be open.
+    fn skip_past(&mut self, skip: Since<4, (DbId, Lsn)>) -> Result<Need, Refusal> {
+        let (db, floor) = *skip;
+        let database = self.find(db)?;
+        if database.identity.floor.is_some_and(|it| *it >= floor) {
+            return DONE;
+        }
+        if database.sealed_for.is_some() || self.lock(db).is_held() {
+            return Ok(Need::Queue(db));
+        }
+        let ticket = self.log(&Item::SkipPast(skip));
+        let latest = self.latest(db);
+        if let Some(lsn) = lsn_of_skip(latest.position.lsn, floor) {
+            (latest.position.lsn, latest.ticket) = (lsn, ticket);
+        }
+        Ok(Need::Await(ticket))
     }
 
     /// Logs what `missing` asks for, unless the database is between homes.

@@ -130,8 +130,10 @@ impl Home<'_> {
                 waiting.insert(key);
                 return;
             }
-            let first = found.firsts.entry(record.db).or_insert(record.lsn);
-            *first = record.lsn.min(*first);
+            // A skip counts as the first of the LSNs that it leaves out.
+            let place = record.event.skipped_from().map_or(record.lsn, |from| from.next());
+            let first = found.firsts.entry(record.db).or_insert(place);
+            *first = place.min(*first);
             if !record.event.parts().is_empty() {
                 let mut record = Record { changes: Default::default(), ..record.clone() };
                 // The store need not have the parts that are still ahead of it in the buffer.

@@ -99,6 +99,7 @@ impl Home<'_> {
             closed: state.closed,
             cluster_version: state.cluster_version,
             leaders: state.leaders.clone(),
+            floors_are_set: state.floors_are_set,
             region: state.region.clone(),
             databases: state.databases.len() as u64,
             size_bytes: self.replica.census.size_bytes,

@@ -27,7 +27,7 @@ impl Replica {
     pub fn release(&mut self, db: DbId, epoch: Epoch) {
         if let Some(route) = self.held_in(db, epoch).and_then(|database| database.sealed_for) {
             self.note_move(db, epoch.next(), MoveStep::Released(self.state.time));
-            self.remove(db, Gone { epoch: epoch.next(), fate: Fate::MovedTo(route) });
+            self.remove(db, Gone::new(epoch.next(), Fate::MovedTo(route)));
         }
     }
 
@@ -76,7 +76,7 @@ impl Replica {
             self.discard_arriving(db);
             if sealed {
                 let fate = Fate::RefusedFrom(self.state.remember_route(source));
-                self.state.gone.insert(db, Gone { epoch, fate });
+                self.state.gone.insert(db, Gone::new(epoch, fate));
             }
             return false;
         }

@@ -192,7 +192,13 @@ fn p8_a_release_that_fills_in_many_databases_waits_for_the_lake() {
     let mut fleet = fleet(IDLE, 1);
     let mut versions = with_app(&mut fleet, DbId(100));
     for db in (100..160).map(DbId) {
-        let new = NewDatabase { db, name: format!("db{db}"), app: Some(AppId(1)), hidden: false };
+        let new = NewDatabase {
+            db,
+            name: format!("db{db}"),
+            app: Some(AppId(1)),
+            hidden: false,
+            floor: None,
+        };
         fleet.call(A, GroupCall::Create(vec![new])).unwrap();
         fleet.sql(A, db, "INSERT INTO t VALUES (1, 1)");
     }
@@ -209,7 +215,13 @@ fn p8_a_batch_of_creates_waits_for_the_lake() {
     let mut fleet = fleet(SLOW, 1);
     let schema = "CREATE TABLE t (body); INSERT INTO t VALUES (zeroblob(50000))";
     publish(&mut fleet, &mut Vec::new(), schema, false);
-    let new = |db| NewDatabase { db, name: format!("db{db}"), app: Some(AppId(1)), hidden: false };
+    let new = |db| NewDatabase {
+        db,
+        name: format!("db{db}"),
+        app: Some(AppId(1)),
+        hidden: false,
+        floor: None,
+    };
     let create = fleet.send(A, GroupCall::Create((100..200).map(DbId).map(new).collect()));
     let (mut lag, mut writers) = (Lag::default(), [writer(0, SMALL, 1000)]);
     lag.run(&mut fleet, &mut writers, 80);

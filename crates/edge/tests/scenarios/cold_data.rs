@@ -25,7 +25,8 @@ fn schema() -> String {
 
 fn create(fleet: &mut Fleet, ids: Range<u64>) {
     let app = Some(AppId(1));
-    let new = |n| NewDatabase { db: DbId(n), name: format!("db{n}"), app, hidden: false };
+    let new =
+        |n| NewDatabase { db: DbId(n), name: format!("db{n}"), app, hidden: false, floor: None };
     fleet.call(A, GroupCall::Create(ids.map(new).collect())).unwrap();
 }
 

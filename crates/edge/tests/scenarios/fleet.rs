@@ -477,7 +477,8 @@ impl Fleet {
     }
 
     pub fn create(&mut self, group: GroupId, db: DbId) {
-        let new = NewDatabase { db, name: format!("db{db}"), app: None, hidden: false };
+        let new =
+            NewDatabase { db, name: format!("db{db}"), app: None, hidden: false, floor: None };
         self.call(group, GroupCall::Create(vec![new])).unwrap();
         self.sql(group, db, "CREATE TABLE t (id INTEGER PRIMARY KEY, body BLOB)");
     }

@@ -686,7 +686,8 @@ fn a_disk_without_room_puts_it_off_and_costs_nobody_a_write() {
 fn large_databases_of_one_group_take_turns() {
     let (mut fleet, mut versions) = large();
     let db = DbId(12);
-    let new = NewDatabase { db, name: "second".into(), app: Some(AppId(1)), hidden: false };
+    let new =
+        NewDatabase { db, name: "second".into(), app: Some(AppId(1)), hidden: false, floor: None };
     fleet.call(A, GroupCall::Create(vec![new])).unwrap();
     fill(&mut fleet, db);
     publish(&mut fleet, &mut versions, BACKFILL, false);

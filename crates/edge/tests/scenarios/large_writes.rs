@@ -61,7 +61,8 @@ fn p4_a_crash_at_any_moment_leaves_all_of_a_large_write_or_none() {
 fn large_writes_of_one_group_take_turns_and_leave_no_files() {
     let (mut fleet, _) = large();
     let db = DbId(12);
-    let new = NewDatabase { db, name: "second".into(), app: Some(AppId(1)), hidden: false };
+    let new =
+        NewDatabase { db, name: "second".into(), app: Some(AppId(1)), hidden: false, floor: None };
     fleet.call(A, GroupCall::Create(vec![new])).unwrap();
     fill(&mut fleet, db);
     let writes = [LARGE, db].map(|db| send_large_write(&mut fleet, db));

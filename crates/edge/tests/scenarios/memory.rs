@@ -63,7 +63,13 @@ fn the_upgrades_that_requests_need_take_turns() {
     let mut versions = with_app(&mut fleet, DbId(100));
     let databases = || (100..160).map(DbId);
     for db in databases() {
-        let new = NewDatabase { db, name: format!("db{db}"), app: Some(AppId(1)), hidden: false };
+        let new = NewDatabase {
+            db,
+            name: format!("db{db}"),
+            app: Some(AppId(1)),
+            hidden: false,
+            floor: None,
+        };
         fleet.call(A, GroupCall::Create(vec![new])).unwrap();
         fleet.sql(A, db, "INSERT INTO t VALUES (1, zeroblob(90000))");
     }

@@ -22,7 +22,13 @@ fn size_bytes(fleet: &mut Fleet) -> u64 {
 #[test]
 fn a_checkpoint_writes_what_changed_however_many_databases_there_are() {
     let mut fleet = Fleet::new();
-    let new = |n| NewDatabase { db: DbId(n), name: format!("idle{n}"), app: None, hidden: false };
+    let new = |n| NewDatabase {
+        db: DbId(n),
+        name: format!("idle{n}"),
+        app: None,
+        hidden: false,
+        floor: None,
+    };
     fleet.call(A, GroupCall::Create((100..1100).map(new).collect())).unwrap();
     fleet.fill(A, DB, 100);
     fleet.wait(10.0);

@@ -52,7 +52,8 @@ pub fn publish(fleet: &mut Fleet, versions: &mut Vec<Arc<StoredVersion>>, sql: &
 pub fn with_app(fleet: &mut Fleet, db: DbId) -> Vec<Arc<StoredVersion>> {
     let mut versions = Vec::new();
     publish(fleet, &mut versions, "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)", false);
-    let new = NewDatabase { db, name: "of-app".into(), app: Some(AppId(1)), hidden: false };
+    let new =
+        NewDatabase { db, name: "of-app".into(), app: Some(AppId(1)), hidden: false, floor: None };
     fleet.call(A, GroupCall::Create(vec![new])).unwrap();
     versions
 }
@@ -392,7 +393,7 @@ fn a_late_creation_does_not_bring_a_deleted_database_back() {
     let mut fleet = Fleet::new();
     for db in [DB, OTHER] {
         fleet.call(A, GroupCall::Delete(db)).unwrap();
-        let new = NewDatabase { db, name: "late".into(), app: None, hidden: false };
+        let new = NewDatabase { db, name: "late".into(), app: None, hidden: false, floor: None };
         fleet.call(A, GroupCall::Create(vec![new])).unwrap();
         assert_eq!(code(&fleet.run(A, db, request("SELECT 1"))), Some(Code::NotFound));
     }

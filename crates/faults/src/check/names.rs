@@ -1,5 +1,5 @@
 //! A name leads to the database that was last created under it, at every node, and to nothing once
-//! that is deleted.
+//! that is deleted. No two of its databases are read at the same LSN.
 
 use super::{Promise, Report};
 use crate::record::{Answer, Call, Event, NameStep};
@@ -15,6 +15,15 @@ struct Name {
     /// A create with an unknown outcome may take effect at any later time.
     may_come_back: bool,
     may_be_deleted: bool,
+    /// The highest LSN at which its present database has been read, and that of the earlier ones.
+    read_at: i64,
+    floor: i64,
+}
+
+impl Name {
+    fn end(&mut self) {
+        (self.tag, self.floor) = (None, self.read_at);
+    }
 }
 
 impl Names {
@@ -28,11 +37,13 @@ impl Names {
             (_, Err("OUTCOME_UNKNOWN" | "UNAVAILABLE" | "BUFFER_FULL")) => {}
             (NameStep::Create | NameStep::Move, Ok(_) | Err("CONFLICT")) => {}
             (NameStep::Fill(tag), Ok(_)) => name.tag = Some(*tag),
-            (NameStep::Delete, Ok(_)) => name.tag = None,
-            (NameStep::Delete, Err("NOT_FOUND")) if name.may_be_deleted => name.tag = None,
-            (NameStep::Read, Ok(Answer::Rows(table)))
-                if name.tag.is_some_and(|tag| table.rows == [[tag]]) =>
+            (NameStep::Delete, Ok(_)) => name.end(),
+            (NameStep::Delete, Err("NOT_FOUND")) if name.may_be_deleted => name.end(),
+            (NameStep::Read, Ok(Answer::RowsAt(table, lsn)))
+                if name.tag.is_some_and(|tag| table.rows == [[tag]])
+                    && lsn.is_none_or(|lsn| lsn > name.floor) =>
             {
+                name.read_at = name.read_at.max(lsn.unwrap_or_default());
                 report.tally("reads of a reused name");
             }
             (NameStep::Read, Err("NOT_FOUND")) if name.tag.is_none() => {}
@@ -40,7 +51,11 @@ impl Names {
             }
             _ => {
                 let (node, outcome, tag) = (&event.node, &event.outcome, name.tag);
-                let text = format!("{step:?} of {db}, which holds {tag:?}, at {node}: {outcome:?}");
+                let text = format!(
+                    "{step:?} of {db}, which holds {tag:?} and was at LSN {} before its last delete, at \
+                     {node}: {outcome:?}",
+                    name.floor
+                );
                 report.add(Promise::Linearizable, line, text);
             }
         }

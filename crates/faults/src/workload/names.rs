@@ -49,7 +49,8 @@ fn take_step(client: &Client, db: &str, step: NameStep, region: &str) -> Outcome
         NameStep::Move => client.move_to(db, region).map(drop)?,
         NameStep::Delete => client.delete(&format!("/v1/databases/{db}")).map(drop)?,
         NameStep::Read => {
-            return Stream::new(client, db, None).query("SELECT tag FROM t").map(Answer::Rows);
+            let mut stream = Stream::new(client, db, None);
+            return Ok(Answer::RowsAt(stream.query("SELECT tag FROM t")?, stream.lsn()));
         }
     }
     Ok(Answer::Done)

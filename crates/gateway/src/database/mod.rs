@@ -113,7 +113,7 @@ impl Databases {
         let seconds = |at| metrics::histogram!("tidewater_sql_request_seconds", "at" => at);
         Ok(Self {
             past: past::Past::new(router.clone()),
-            live: Live::start(router.clone())?.surveying_names(),
+            live: Live::start(router.clone())?,
             phones: Phones::start(router.clone(), &secret)?,
             streams: Streams::start(authority.clone()),
             home_seconds: seconds("home"),

@@ -5,6 +5,7 @@
 use super::transactions::Transactions;
 use crate::room::{SCAN_BYTES, SMALL_BYTES};
 use crate::{History, Shared, items, wait};
+use futures::TryStreamExt;
 use tidewater_lake::{Database, Window, was_erased};
 use tidewater_live::LAST_RECORD;
 use tidewater_model::changes::Changes;
@@ -35,7 +36,7 @@ impl History {
                 let window = match self.0.unread.take(db, after) {
                     Some(rest) => rest,
                     None => {
-                        let first = state_at(&self.0, db, after.next(), after).await?;
+                        let first = state_after(&self.0, db, after).await?;
                         let window = self.on_tool_thread(move |it| gather(it, &first, after)).await;
                         window.map_err(|error| explain(error, after))?
                     }
@@ -48,7 +49,7 @@ impl History {
                 let state = state_at(&self.0, db, lsn, lsn).await?;
                 let (position, newest) = (state.position(), Default::default());
                 let Database { app, version, .. } = state;
-                Ok(Followed::Standing(Standing { position, app, version, newest }))
+                Ok(Followed::Standing(Standing { position, app, version, newest, floor: None }))
             }
             Recall::OwnSchema(db, LAST_RECORD) => {
                 let state = state_at_deletion(&self.0, db).await?;
@@ -91,7 +92,7 @@ fn next(window: &mut Transactions, after: Lsn) -> Result<Record> {
         return Ok(record);
     }
     let record = window.next_record()?.ok_or_else(|| expired(after))?.record;
-    if matches!(record.event, Event::Reseed(_)) || record.lsn != after.next() {
+    if matches!(record.event, Event::Reseed(_)) || record.previous() != after {
         return Err(reseeded(after));
     }
     let mut changes = Vec::new();
@@ -134,6 +135,27 @@ fn gather_in_turn(shared: &Shared, name: &str, window: Window) -> Result<Transac
 async fn state_at(shared: &Shared, db: DbId, lsn: Lsn, cursor: Lsn) -> Result<Database> {
     let found = shared.lake.database(db, Some(Moment::Record { lsn, db: None })).await;
     found.map_err(|error| explain(error, cursor))?.ok_or_else(|| reseeded(cursor))
+}
+
+/// The state that the next record left. That has the next LSN, unless it is a skip.
+async fn state_after(shared: &Shared, db: DbId, cursor: Lsn) -> Result<Database> {
+    let refusal = match state_at(shared, db, cursor.next(), cursor).await {
+        Err(error) if error.code == Code::PastRetention && cursor > Lsn(0) => error,
+        found => return found,
+    };
+    let from = state_at(shared, db, cursor, cursor).await?;
+    let newest = shared.lake.database(db, None).await?.ok_or_else(|| reseeded(cursor))?;
+    let mut batches = shared.lake.records(Some(&from), &newest);
+    while let Some(batch) = batches.try_next().await.map_err(|error| explain(error, cursor))? {
+        match batch.first() {
+            Some(next) if next.event.skipped_from() == Some(cursor) => {
+                return state_at(shared, db, next.position.lsn, cursor).await;
+            }
+            Some(_) => break,
+            None => {}
+        }
+    }
+    Err(refusal)
 }
 
 async fn state_at_deletion(Shared { lake, .. }: &Shared, db: DbId) -> Result<Database> {

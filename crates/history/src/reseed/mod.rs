@@ -293,6 +293,7 @@ async fn reseed(
     if !preview {
         run.finish_deletes().await?;
         run.end_namesakes().await?;
+        run.control().review_floors().await?;
         run.end_strays().await?;
         run.control().list_ended_groups(&fenced).await?;
         run.end_groups_again().await?;

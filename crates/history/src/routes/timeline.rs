@@ -170,6 +170,7 @@ fn describe(of: &Database, record: &LoggedRecord, is_check: bool) -> Value {
         Event::Seal { .. } => ("seal", None),
         Event::Adopt { region, .. } => ("move", Some(region)),
         Event::Reseed(reseed) => ("reseed", Some(&reseed.region)),
+        Event::Skip(_) => ("skip", None),
         Event::Delete => ("delete", None),
     };
     json!({

@@ -16,6 +16,8 @@ pub struct Claim {
     pub db: DbId,
     pub link: Link,
     pub follows: Timestamp,
+    /// The LSN of the record before it.
+    pub previous: Lsn,
     /// When the lake gives a database back, it and the home each date the adoption.
     pub is_adoption: bool,
 }
@@ -29,7 +31,8 @@ pub(super) enum Finding {
 impl Claim {
     pub fn of(record: &Record) -> Self {
         let is_adoption = matches!(record.event, Event::Adopt { .. });
-        Self { db: record.db, link: record.link(), follows: record.follows, is_adoption }
+        let (follows, previous) = (record.follows, record.previous());
+        Self { db: record.db, link: record.link(), follows, previous, is_adoption }
     }
 
     pub fn lsn(&self) -> Lsn {
@@ -43,8 +46,9 @@ impl Claim {
     /// Whether it is in the place after `last`, and yet follows another record.
     fn parts_from(&self, last: Link) -> bool {
         let is_chained = [Timestamp(0), last.time].contains(&self.follows);
-        self.lsn() == last.position.lsn.next()
-            && (self.link.position.epoch < last.position.epoch || !is_chained)
+        let is_next =
+            self.previous == last.position.lsn && self.link.position.epoch >= last.position.epoch;
+        (self.previous..self.lsn()).contains(&last.position.lsn) && !(is_next && is_chained)
     }
 
     /// Adds what the database's log showed.

@@ -27,13 +27,19 @@ pub struct Log {
 
 impl Log {
     pub fn watermark(&self) -> Lsn {
-        Lsn(self.records.len() as u64)
+        self.records.last().map_or(Lsn(0), |last| last.lsn)
+    }
+
+    pub fn record(&self, lsn: Lsn) -> Option<&Record> {
+        Some(&self.records[self.records.binary_search_by_key(&lsn, |it| it.lsn).ok()?])
     }
 
     fn push(&mut self, record: &Record) {
         let Record { db, lsn, epoch, .. } = *record;
         assert!(lsn > self.watermark(), "P2: the lake took record {lsn} of database {db} twice");
-        assert!(lsn == self.watermark().next(), "P4: database {db} has a gap before record {lsn}");
+        let previous = record.previous();
+        assert!(previous == self.watermark(), "P4: database {db} has a gap before record {lsn}");
+        crate::floors::check(record, previous);
         let last = self.records.last();
         let expected_epoch = match (last.map(|last| (&last.event, last.epoch)), &record.event) {
             (None, Event::Create { .. }) => Some(Epoch(1)),
@@ -79,8 +85,7 @@ impl Ledger {
     }
 
     pub fn holds(&self, claim: &Claim) -> bool {
-        let log =
-            self.logs.get(&claim.db).and_then(|log| log.records.get(claim.lsn().0 as usize - 1));
+        let log = self.logs.get(&claim.db).and_then(|log| log.record(claim.lsn()));
         log.is_some_and(|record| claim.is(record.link()))
     }
 
@@ -130,7 +135,7 @@ impl Ledger {
         for (db, link) in shipped.iter().filter(|_| receipt.rift.is_none()) {
             let lsn = link.position.lsn;
             let is_confirmed = receipt.watermarks.iter().any(|it| it.0 == *db && it.1 >= lsn);
-            let held = self.logs.get(db).and_then(|log| log.records.get(lsn.0 as usize - 1));
+            let held = self.logs.get(db).and_then(|log| log.record(lsn));
             assert!(
                 !is_confirmed || held.is_none_or(|held| held.link() == *link),
                 "one history: record {lsn} of database {db} was confirmed, and the lake has another"

@@ -147,26 +147,41 @@ fn db_watch_prints_each_transaction_once_though_its_node_is_killed() {
 }
 
 #[test]
-fn a_reused_name_s_cursors_say_whose_they_are() {
+fn a_reused_name_never_has_an_lsn_twice() {
     let cluster = cluster(1);
     let client = workspace(&cluster, JOBS);
-    let make_again = || {
+    client.persistently(|it| it.create("source", "us-east", Some("field"))).unwrap();
+    let mut floor = 0;
+    for is_fork in [false, true, false] {
+        add_job(&client, floor as usize);
+        floor = last_lsn(&client, "acme") + 1;
         client.delete("/v1/databases/acme").unwrap();
-        client.persistently(|it| it.create("acme", "us-east", Some("field"))).unwrap()["id"].take()
-    };
-    let (db, mut events) = (make_again(), listen(&client, "/db/acme/changes"));
-    (1..=3).for_each(|id| add_job(&client, id));
-    let heard = up_to(&mut events, 4);
-    assert_eq!(heard[0]["cursor"], format!("2-db{db}"));
-    let path = format!("/db/acme/changes?after=2-db{db}");
-    assert_eq!(next(&mut listen(&client, &path)), heard[1]);
-    // The first database ended at its record 2.
-    must_reload(&client, 2);
-    assert_eq!(next(&mut listen(&client, "/db/acme/changes?after=3")), heard[2]);
-
-    make_again();
-    (4..=6).for_each(|id| add_job(&client, id));
-    assert_eq!(refusal(&client, &path), json!([410, "PAST_RETENTION"]));
+        let fork = json!({"name": "acme", "region": "us-east"});
+        let made = client.persistently(|it| match is_fork {
+            true => it.post("/v1/history/source/fork", fork.clone()),
+            false => it.create("acme", "us-east", Some("field")),
+        });
+        let (made, skip) = (made.unwrap(), floor + 2);
+        assert!(made["lsn"].as_u64() >= Some(skip), "{made}");
+        if is_fork {
+            continue;
+        }
+        add_job(&client, 1_000_000 + floor as usize);
+        // The records come from the home at first, and then from the lake.
+        for _ in 0..2 {
+            let mut events = listen(&client, "/db/acme/changes?after=0");
+            let heard = [(); 3].map(|()| next(&mut events));
+            assert_eq!(heard.each_ref().map(|it| &it["lsn"]), [1, skip, skip + 1]);
+            assert_eq!((&heard[1]["after"], &heard[1]["changes"]), (&json!(1), &json!([])));
+            assert_eq!(next(&mut listen(&client, "/db/acme/changes?after=1")), heard[1]);
+            for after in [format!("{skip}"), format!("{skip}-db{}", made["id"])] {
+                let path = format!("/db/acme/changes?after={after}");
+                assert_eq!(next(&mut listen(&client, &path)), heard[2]);
+            }
+            (2..skip).for_each(|after| must_reload(&client, after));
+            wait_for_empty_buffers(&client);
+        }
+    }
 }
 
 #[test]
@@ -189,4 +204,18 @@ fn a_browser_that_was_told_of_a_start_which_failed_must_reload() {
     assert_eq!(refused.map(|it| it.status), Some(410));
     let mut events = client.patiently(|it| it.listen(path, resumed.as_deref())).unwrap();
     assert_eq!(next(&mut events)["lsn"], 2);
+}
+
+#[test]
+fn a_listener_with_no_cursor_gets_its_first_in_an_event_with_data() {
+    let cluster = cluster(1);
+    let client = workspace(&cluster, JOBS);
+    add_job(&client, 1);
+    let reply = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let reply = reply.get(format!("{}/db/acme/changes", client.url())).send().unwrap();
+    let lines = BufReader::new(reply).lines().map(Result::unwrap);
+    assert_eq!(
+        Vec::from_iter(lines.take_while(|line| !line.is_empty())),
+        ["retry: 500", "id: 2", "event: start", r#"data: {"cursor":"2","lsn":2,"changes":[]}"#]
+    );
 }
