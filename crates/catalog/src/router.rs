@@ -13,7 +13,7 @@ use crate::repeatable::shows_key_is_stored;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tidewater_model::follow::Follow;
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refusal, absent};

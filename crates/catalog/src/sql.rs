@@ -122,7 +122,7 @@ impl Catalog<'_> {
         Ok(to_array(self.write_all(statements.into()).await?))
     }
 
-    pub(crate) async fn write_all(self, statements: Vec<Sql>) -> Result<Vec<Vec<Row>>> {
+    pub async fn write_all(self, statements: Vec<Sql>) -> Result<Vec<Vec<Row>>> {
         let idempotency_key = Some(format!("{:032x}", rand::random::<u128>()));
         self.transact(statements, SqlRequest { idempotency_key, ..SqlRequest::default() }).await
     }

@@ -14,7 +14,7 @@ use tidewater_faults::RunOptions;
 use tidewater_model::updates::{Spoken, TIDEWATER};
 
 const OLD: &str = "3-3";
-const NEW: &str = "3-4";
+pub const NEW: &str = "3-4";
 const AFTER_NEXT: &str = "4-5";
 
 fn build(folder: &Path, speaks: &str) -> PathBuf {
@@ -26,7 +26,7 @@ fn build(folder: &Path, speaks: &str) -> PathBuf {
 }
 
 /// With the database `a`, whose table `t` has a row.
-fn old_cluster(options: &[&str]) -> Cluster {
+pub fn old_cluster(options: &[&str]) -> Cluster {
     let options = [&["--regions", "1", "--latency", "0"], options].concat();
     let mut cluster = Cluster::prepare(PROGRAM, &options, &[("TIDEWATER_SPEAKS", OLD)]).unwrap();
     cluster.start_again().unwrap();
@@ -36,7 +36,7 @@ fn old_cluster(options: &[&str]) -> Cluster {
     cluster
 }
 
-fn names(cluster: &Cluster) -> Vec<String> {
+pub fn names(cluster: &Cluster) -> Vec<String> {
     cluster.nodes().into_iter().map(|node| node.name).collect()
 }
 
@@ -45,7 +45,7 @@ pub fn start_as(cluster: &Cluster, node: &str, speaks: &str) -> anyhow::Result<(
     cluster.start_node(node)
 }
 
-fn update(cluster: &Cluster, nodes: &[String], speaks: &str) {
+pub fn update(cluster: &Cluster, nodes: &[String], speaks: &str) {
     nodes.iter().for_each(|node| cluster.kill(node).unwrap());
     nodes.iter().rev().for_each(|node| start_as(cluster, node, speaks).unwrap());
     printed(cluster, &["status", "--wait", "60"]);

@@ -9,7 +9,6 @@ cases! {
     promise_feeds_agree_with_the_table_while_releases_are_held_back,
     promise_hang_up_behind_the_balancer_does_not_stop_a_write,
     promise_listener_is_refused_the_id_that_it_was_given,
-    promise_reused_name_gets_its_skip_once_an_update_is_finalized,
     stop_deletes_after_a_failed_change_of_key_end_the_apps_stream,
     stop_erasure_ends_the_apps_stream_after_an_update_under_another_key,
     stop_feed_is_stuck_on_a_value_that_was_mended_before_a_formula,

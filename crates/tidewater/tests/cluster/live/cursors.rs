@@ -2,7 +2,8 @@
 
 use super::*;
 use crate::one_history::{wait_for_empty_buffers, wait_for_problem};
-use crate::support::{cluster, cluster_with, eventually, tidewater};
+use crate::support::{cluster, cluster_with, eventually, printed, tidewater};
+use crate::updates;
 
 fn add_job(client: &Client, id: usize) {
     let keyed = client.with_header("Idempotency-Key", &id.to_string());
@@ -185,6 +186,37 @@ fn a_reused_name_never_has_an_lsn_twice() {
 }
 
 #[test]
+fn a_name_that_was_reused_before_an_update_gets_its_skip_once_that_is_finalized() {
+    let cluster = updates::old_cluster(&[]);
+    let client = workspace(&cluster, JOBS);
+    (1..=6).for_each(|id| add_job(&client, id));
+    client.delete("/v1/databases/acme").unwrap();
+    let made = client.persistently(|it| it.create("acme", "us-east", Some("field"))).unwrap();
+    (7..=9).for_each(|id| add_job(&client, id));
+    updates::update(&cluster, &updates::names(&cluster), updates::NEW);
+    must_reload(&client, 4);
+    let held = format!("/db/acme/changes?after=4-db{}", made["id"]);
+    let mut events = listen(&client, &held);
+    add_job(&client, 10);
+    let mut heard = vec![next(&mut events)];
+    assert_eq!(heard[0]["cursor"], format!("5-db{}", made["id"]));
+
+    printed(&cluster, &["cluster", "finalize"]);
+    heard.push(next(&mut events));
+    let skip = last_lsn(&client, "acme");
+    assert_eq!((&heard[1]["after"], &heard[1]["lsn"]), (&json!(5), &json!(skip)));
+    add_job(&client, 11);
+    heard.push(next(&mut events));
+    assert_eq!((&heard[2]["lsn"], &heard[2]["cursor"]), (&json!(skip + 1), &Value::Null));
+    // The first database ended at its record 8.
+    (2..=8).for_each(|after| must_reload(&client, after));
+    wait_for_empty_buffers(&client);
+    let mut resumed = listen(&client, &held);
+    assert_eq!(heard, [(); 3].map(|()| next(&mut resumed)));
+    assert_eq!(last_lsn(&client, "a"), 2, "a name that was never used before has no skip");
+}
+
+#[test]
 fn a_browser_that_was_told_of_a_start_which_failed_must_reload() {
     let cluster = cluster(1);
     let client = workspace(&cluster, JOBS);
@@ -212,7 +244,7 @@ fn a_listener_with_no_cursor_gets_its_first_in_an_event_with_data() {
     let client = workspace(&cluster, JOBS);
     add_job(&client, 1);
     let reply = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
-    let reply = reply.get(format!("{}/db/acme/changes", client.url())).send().unwrap();
+    let reply = reply.get(format!("{}/db/acme/changes", client.url)).send().unwrap();
     let lines = BufReader::new(reply).lines().map(Result::unwrap);
     assert_eq!(
         Vec::from_iter(lines.take_while(|line| !line.is_empty())),
