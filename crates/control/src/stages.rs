@@ -20,9 +20,7 @@ use tidewater_model::rollout::{Halt, PUT_OFF, Progress, Rollout, Stage};
 use tidewater_model::updates::Since;
 use tidewater_model::versions::{Revision, StoredVersion};
 use tidewater_model::{AppId, Code, DbId, Result, Timestamp, Version};
-use tidewater_schema::{
-    App as Versions, PAUSED_WITHDRAWALS, WITHDRAWALS_IN_TURN, check_may_be_staged, not_rolled_out,
-};
+use tidewater_schema::{App as Versions, check_may_be_staged, not_rolled_out};
 use tidewater_threads::workers::{self, Priority};
 
 /// Every group's status repeats the names.
@@ -120,7 +118,7 @@ impl Control {
             let reports = self.reports(app.id).await?;
             rollout.accepted_failures = progress(statuses(&reports), last.revision()).failed;
             let resumptions = rollout.resumptions.map_or(0, |it| *it) + 1;
-            rollout.resumptions = Since::new(self.cluster_version().await?, resumptions);
+            rollout.resumptions = Some(Since::always(resumptions));
             rollout.stopped_by = None;
         }
         self.change_rollout(app, rollout).await
@@ -222,19 +220,11 @@ impl Control {
             let groups_behind = self.finish_publishing(&last.app_name).await?;
             return Ok(Some(Release { version: last, groups_behind }));
         }
-        self.check_is_next_to_withdraw(&app.versions, release).await?;
+        Self::check_is_next_to_withdraw(&app.versions, release)?;
         let is_paused = last.rollout.as_ref().is_some_and(|it| it.holds_earlier_versions());
         let held = if is_paused { self.other_paused_version(app, release).await? } else { None };
-        let stays_paused = (held.is_some()
-            || is_paused && app.versions.retires(app.versions.last_release()))
-            && self.cluster_version().await? >= PAUSED_WITHDRAWALS;
-        if let Some(other) = held.filter(|_| !stays_paused) {
-            return Err(Code::Conflict.error(format!(
-                "the pause may also keep version {other} from some databases, and can't outlast the \
-                 withdrawal of version {} until the update of Tidewater is finalized",
-                last.version
-            )));
-        }
+        let stays_paused =
+            held.is_some() || is_paused && app.versions.retires(app.versions.last_release());
         self.check_unpublished(&last.app_name, last.version.next()).await?;
         let (earlier, time) = (app.versions.clone(), self.time_to_publish(app).await?);
         let withdraw = move || Engine::new().withdraw(&earlier, time, &abandon_writes);
@@ -244,7 +234,7 @@ impl Control {
         self.release(app, made).await
     }
 
-    async fn check_is_next_to_withdraw(&self, versions: &Versions, release: Version) -> Result<()> {
+    fn check_is_next_to_withdraw(versions: &Versions, release: Version) -> Result<()> {
         let (name, next) = (&newest(versions).app_name, versions.last_standing_release());
         let Some(stored) = versions.stored(release).filter(|it| !it.withdraws) else {
             return Err(
@@ -256,11 +246,6 @@ impl Control {
                 "version {next} of {name} builds on version {release}: first run `tidewater schema \
                  rollout {name} --withdraw --release {next}`"
             )));
-        }
-        if release < versions.newest() && self.cluster_version().await? < WITHDRAWALS_IN_TURN {
-            return Err(Code::Conflict.error(
-                "only an app's newest version can be withdrawn until the update of Tidewater is finalized",
-            ));
         }
         rollout_of(stored).map(drop)
     }
@@ -306,7 +291,7 @@ impl Control {
             let rollout = app.versions.rollout().filter(|it| it.changed_at == stop.changed_at);
             let Some(rollout) = rollout.map(|it| Rollout::clone(it)) else { continue };
             let halt = Some(Halt::Stopped { failed: stop.failed, tried: stop.tried });
-            let stopped_by = Since::new(self.cluster_version().await?, stop.databases.clone());
+            let stopped_by = Some(Since::always(stop.databases.clone()));
             if self.change_rollout(app, Rollout { halt, stopped_by, ..rollout }).await?.is_some() {
                 tracing::warn!(
                     app = name,

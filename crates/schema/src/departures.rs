@@ -1,6 +1,6 @@
 //! The columns of an older version whose values later releases have moved elsewhere.
 //!
-//! A copy becomes a move once the original is out of use: it is dropped, its name goes to the copy, or a
+//! A copy becomes a move once the original is out of use: it is dropped, its name goes to the copy or a view, or a
 //! foreign key is pointed from it to the copy. Until then the copy may be just a backup.
 
 use crate::App;
@@ -8,10 +8,11 @@ use crate::copies::named;
 use crate::effects::{Effects, Flow, Lineage};
 use crate::keys::ForeignKey;
 use crate::plan::Plan;
+use crate::virtual_table::VirtualTable;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
-use tidewater_model::schema::{AppVersion, Column, Schema, Table};
+use tidewater_model::schema::{AppVersion, Column, ObjectKind, Schema, Table};
 use tidewater_model::{ColumnId, Result, TableId, Version};
 
 /// A column, with its table.
@@ -20,12 +21,15 @@ pub type Place = (TableId, ColumnId);
 /// The columns that may hold some values, each with whether it is known to.
 pub type Heirs = BTreeMap<Place, bool>;
 
+#[derive(Clone)]
 pub struct Departure {
     pub from: Place,
     /// Whether the whole table is out of use, and not just this column.
     pub with_table: bool,
     /// All of them are in the newest version.
     pub heirs: Heirs,
+    /// The last release that copied from it.
+    pub copied_in: Version,
 }
 
 impl App {
@@ -45,24 +49,31 @@ impl App {
             let namesake = newest.schema.table_named(&table.name).map(|it| it.id);
             let parents = repointed.iter().filter(|it| it[0] == table.id).map(|it| it[1]);
             let successors = Vec::from_iter(parents.chain(namesake.filter(|it| *it != table.id)));
+            let is_view_now = (newest.schema.objects.iter()).any(|it| {
+                it.kind != ObjectKind::Trigger
+                    && it.kind != ObjectKind::Index
+                    && it.name.eq_ignore_ascii_case(&table.name)
+            });
             for column in table.columns.iter().filter(|it| it.generated.is_none()) {
                 let from = (table.id, column.id);
-                let is_dropped = !has(&newest.schema, from);
+                let is_dropped = is_view_now || !has(&newest.schema, from);
                 let namesake = kept.and_then(|it| named(it, &column.name));
                 let namesake = namesake.map(|it| (table.id, it.id)).filter(|it| *it != from);
                 if !is_dropped && successors.is_empty() && namesake.is_none() {
                     continue;
                 }
-                let mut heirs = tracer.heirs(from, client.version)?;
+                let (mut heirs, copied_in) = tracer.heirs(from, client.version)?;
                 heirs.retain(|it, _| {
                     is_dropped || successors.contains(&it.0) || Some(*it) == namesake
                 });
-                let with_table =
-                    kept.is_none() || heirs.keys().any(|it| successors.contains(&it.0));
+                let with_table = kept.is_none()
+                    || is_view_now
+                    || heirs.keys().any(|it| successors.contains(&it.0));
                 departures.extend((!heirs.is_empty()).then_some(Departure {
                     from,
                     with_table,
                     heirs,
+                    copied_in,
                 }));
             }
         }
@@ -82,6 +93,9 @@ pub fn has(schema: &Schema, place: Place) -> bool {
 /// The name by which `--abandon-writes` knows a column, or with `is_table` its table.
 pub fn name_of(schema: &Schema, place: Place, is_table: bool) -> Option<String> {
     let (table, column) = column_at(schema, place)?;
+    if let Some(owner) = VirtualTable::claiming(schema, &table.name).filter(|_| table.shadow) {
+        return Some(owner.name.to_owned());
+    }
     Some(if is_table { table.name.clone() } else { format!("{}.{}", table.name, column.name) })
 }
 
@@ -89,6 +103,11 @@ pub fn name_of(schema: &Schema, place: Place, is_table: bool) -> Option<String> 
 pub fn is_among(names: &[String], schema: &Schema, place: Place) -> bool {
     let mut own = [true, false].into_iter().filter_map(|it| name_of(schema, place, it));
     own.any(|own| names.iter().any(|name| name.eq_ignore_ascii_case(&own)))
+}
+
+/// Of the tables behind virtual ones, only those of a full-text table's documents and an R*Tree's rows do.
+fn holds_values(table: &Table) -> bool {
+    table.is_visible() || table.name.ends_with("_rowid")
 }
 
 /// The old and the new parent of each foreign key that has been given another parent table.
@@ -115,7 +134,9 @@ struct Tracer<'a> {
 impl Tracer<'_> {
     /// Where the releases after this version take a column's values. A copy that is dropped in its
     /// turn passes them on. One that stays is an ordinary column, whatever is later computed from it.
-    fn heirs(&mut self, from: Place, after: Version) -> Result<Heirs> {
+    /// It also gives the last release that copies from the column itself.
+    fn heirs(&mut self, from: Place, after: Version) -> Result<(Heirs, Version)> {
+        let mut copied_in = after;
         let (mut heirs, mut holders) = (Heirs::new(), Heirs::from([(from, true)]));
         for version in self.releases.clone().into_iter().filter(|it| *it > after) {
             let effects = self.app.effects(version)?;
@@ -123,11 +144,12 @@ impl Tracer<'_> {
                 for (copy, is_known) in self.copies(version, &effects, holder)? {
                     let found = if has(self.newest, copy) { &mut heirs } else { &mut holders };
                     *found.entry(copy).or_default() |= is_sure && is_known;
+                    copied_in = if holder == from { version } else { copied_in };
                 }
             }
         }
         heirs.remove(&from);
-        Ok(heirs)
+        Ok((heirs, copied_in))
     }
 
     /// The columns that one release may fill from this one.
@@ -144,7 +166,7 @@ impl Tracer<'_> {
         };
         let mut flow = Flow { table: from.0, columns: Some(vec![from.1]), ..Flow::default() };
         flow.follow(effects, &before.schema, lineage);
-        for table in after.schema.tables.iter().filter(|it| it.is_visible() && flow.reaches(it.id))
+        for table in after.schema.tables.iter().filter(|it| holds_values(it) && flow.reaches(it.id))
         {
             for column in table.columns.iter().filter(|it| it.generated.is_none()) {
                 let place = (table.id, column.id);

@@ -57,11 +57,11 @@ pub use publish::{
 };
 pub use report::{Outlook, outlooks};
 pub use retyping::{generating_clauses, hidden_columns, retyped_columns, retyped_columns_in};
-pub use rollout::{PAUSED_WITHDRAWALS, not_rolled_out};
+pub use rollout::not_rolled_out;
 pub use tidewater_sqlite::giving_stored;
 pub use upgrade::{
     FOR_OLDER_VERSIONS, Failure, Inputs, Large, Part, Partings, Recorder, Repeatable, Route,
     Shortcut, has_heirs, index_doubts, is_sound_by_itself, may_have_lost_words, net_changes,
     segments_of, upgrade, upgrade_large, with_suspect_indexes,
 };
-pub use withdrawals::{WITHDRAWALS_IN_TURN, was_withdrawn};
+pub use withdrawals::was_withdrawn;

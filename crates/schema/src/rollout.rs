@@ -5,12 +5,8 @@ use crate::withdrawals::Withdrawn;
 use std::sync::Arc;
 use tidewater_model::planted::planted;
 use tidewater_model::rollout::{Halt, NOT_ROLLED_OUT, Rollout, Stage};
-use tidewater_model::updates::ClusterVersion;
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{Code, Error, Version};
-
-/// An edge of an earlier one would stop short of a paused withdrawal, and so run the withdrawn version.
-pub const PAUSED_WITHDRAWALS: ClusterVersion = ClusterVersion(3);
 
 /// Stands in for the rollout of a version that was withdrawn in its stage, while a later pause holds the
 /// versions before it. It has a stage, or else the lake would take the version for released. No operator's
@@ -19,8 +15,7 @@ fn held_stage() -> Rollout {
     Rollout { stage: Some(Stage::default()), halt: Some(Halt::Paused), ..Rollout::default() }
 }
 
-/// Stands in likewise for that of a withdrawal. It has no halt, which an edge from before
-/// [`PAUSED_WITHDRAWALS`] would misread.
+/// Stands in likewise for that of a withdrawal. It has no halt.
 fn held_withdrawal() -> Rollout {
     Rollout::default()
 }

@@ -5,11 +5,7 @@
 
 use crate::App;
 use std::ops::Range;
-use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{Code, Error, Version};
-
-/// A node of an earlier one takes each withdrawal for that of the version just before it.
-pub const WITHDRAWALS_IN_TURN: ClusterVersion = ClusterVersion(3);
 
 /// From a release up to the version that withdraws it.
 pub type Withdrawn = Range<Version>;

@@ -13,6 +13,8 @@ _Bool twFires(Parse*, const Trigger*, u8);
 _Bool twIsHiddenKey(const FKey*);
 _Bool twIsUnlisted(const Index*);
 int twListedColumns(sqlite3*, const Table*);
+Table *twIndexedAsDeclared(Parse*, Table*);
+Index *twIndexAsDeclared(Parse*, const char*, Index*);
 
 /* What unnoticed.patch calls, in src/unnoticed.rs. */
 

@@ -75,11 +75,12 @@ extern "C" fn is_unlisted(index: Index) -> bool {
     index.name().starts_with(FORMER_KEY) || index.name().starts_with(CHILDREN)
 }
 
-/// Whether pragmas leave a foreign key out, as the client's version lacks its column.
+/// Whether pragmas leave a foreign key out, as the client's version lacks its column or its parent.
 #[unsafe(export_name = "twIsHiddenKey")]
 extern "C" fn is_hidden_key(key: ForeignKey) -> bool {
     let column = key.child().columns().get(key.first_child_column());
     column.is_some_and(|it| it.name().starts_with(HIDDEN))
+        || crate::declared::is_for_client() && key.parent_name().starts_with(HIDDEN)
 }
 
 /// Says whether the name was a mark, and no collation of the stored column's. The column then has

@@ -367,6 +367,11 @@ impl Runner<'_, '_> {
             }
             _ => {}
         }
+        if message.contains(tidewater_schema::HIDDEN)
+            && let Some(lens) = &self.host.capture.borrow().lens
+        {
+            message = lens.without_hidden_names(&message);
+        }
         let refusal = self.host.guard.take_refusal();
         let name = codes::name(code, &message, has_place);
         refusal.map_or_else(|| syntax::error(name, message), SqlError::from)

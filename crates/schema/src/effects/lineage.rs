@@ -208,7 +208,8 @@ fn copied(sql: &str, old: &Table, new: &Table) -> Option<Vec<(ColumnId, Vec<Colu
     }
     let read = |id| match copy.sources.iter().find(|it| it.0 == id).map(|it| &it.1) {
         None => Some(Vec::new()),
-        Some(Source::Plain(id) | Source::Filled(id) | Source::Cast(id, _)) => Some(vec![*id]),
+        Some(Source::Plain(id) | Source::Cast(id, _)) => Some(vec![*id]),
+        Some(Source::Filled(id, others)) => Some([&[*id], &others[..]].concat()),
         Some(Source::Computed(ids)) => Some([&ids[..], &copy.in_clauses].concat()),
         Some(Source::Unknown) => None,
     };

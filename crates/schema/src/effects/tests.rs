@@ -114,3 +114,49 @@ fn older_writes_wait_for_formulas_that_may_fail_and_for_new_children() {
         assert_eq!(writes.each_ref().map(|it| !it.commutes_with(rules)), waits, "{sql}");
     }
 }
+
+#[test]
+fn older_writes_go_ahead_only_of_changes_that_commute_with_them() {
+    const SCHEMA: &str = "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, n CHECK (n > 0), k NOT NULL, g AS (n + 1));
+        CREATE TABLE u(id INTEGER PRIMARY KEY, x); CREATE UNIQUE INDEX one ON t(k); CREATE VIEW v AS SELECT n FROM t;
+        CREATE TRIGGER r AFTER UPDATE ON u BEGIN SELECT * FROM v; END; CREATE VIEW unused AS SELECT 1";
+    let write = Access { tables: [T].into(), ..Access::default() };
+    let set = |table, column| Access {
+        tables: [table].into(),
+        updates: [(table, ColumnId(column))].into(),
+        ..Access::default()
+    };
+    let reads_formula = Access { reads: [(T, ColumnId(4))].into(), ..write.clone() };
+    let writes =
+        [set(T, 2), set(T, 3), Access { inserts: [T].into(), ..write }, reads_formula, set(U, 2)];
+    let formula = "PRAGMA legacy_alter_table = ON;
+        CREATE TABLE new(id INTEGER PRIMARY KEY AUTOINCREMENT, n CHECK (n > 0), k NOT NULL, g AS (n * 2));
+        INSERT INTO new(id, n, k) SELECT id, n, k FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t;
+        CREATE UNIQUE INDEX one ON t(k)";
+    for (sql, waits) in [
+        (
+            "ALTER TABLE u RENAME x TO y; CREATE TABLE w(a); CREATE INDEX i ON t(n); DROP VIEW unused",
+            "",
+        ),
+        ("DROP INDEX one", "k insert"),
+        ("ALTER TABLE t ALTER COLUMN n TO n", "n insert trigger"),
+        ("ALTER TABLE t ALTER COLUMN k TO k", "k insert trigger"),
+        ("CREATE UNIQUE INDEX i ON t(n); DROP INDEX i", "n insert"),
+        ("DROP VIEW v; CREATE VIEW v AS SELECT n * 2 AS n FROM t", "trigger"),
+        (formula, "insert formula trigger"),
+        ("CREATE TABLE last AS SELECT seq FROM sqlite_sequence", "insert"),
+    ] {
+        let app = [SCHEMA, sql].iter().fold(App::default(), |mut app, sql| {
+            app.push(
+                publish(&app, &Migration { sql: sql.to_string(), ..Migration::default() })
+                    .expect(sql)
+                    .into(),
+            );
+            app
+        });
+        let pending = app.pending(Version(1)).unwrap();
+        let held = ["n", "k", "insert", "formula", "trigger"].into_iter().zip(&writes);
+        let held = Vec::from_iter(held.filter(|it| !it.1.commutes_with(&pending)).map(|it| it.0));
+        assert_eq!(held.join(" "), waits, "{sql}");
+    }
+}

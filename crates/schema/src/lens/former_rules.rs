@@ -3,7 +3,7 @@
 //!
 //! No b-tree depends on any of this, so only that client's lens has it.
 
-use super::entries::{TriggerRenderer, trigger_entry};
+use super::entries::{TriggerRenderer, entries, trigger_entry};
 use super::former_triggers::FormerTriggers;
 use super::newer_keys::mark_newer_keys;
 use super::{key_guards, withdrawn_checks};
@@ -22,17 +22,27 @@ use tidewater_sqlite::clients::{FORMER_TRIGGER, collating_for_client};
 
 /// The storage as one client is to be told it, and the triggers that only it fires.
 pub struct FormerRules {
-    pub storage: Storage,
-    pub triggers: Vec<Entry>,
+    storage: Storage,
+    /// Those that releases have taken away, the oldest first.
+    triggers: Vec<Entry>,
+    key_guards: Vec<Entry>,
 }
 
 impl FormerRules {
     /// `storage` is that of `newest`.
     pub fn of(app: &App, storage: &Storage, [newest, client]: [&AppVersion; 2]) -> Result<Self> {
-        let mut rules = Self { storage: storage.clone(), triggers: Vec::new() };
+        let mut rules =
+            Self { storage: storage.clone(), triggers: Vec::new(), key_guards: Vec::new() };
         if let Some(withdrawal) = app.returning_for([newest, client]) {
             let withdrawal = app.version(withdrawal).expect("it is published");
             withdrawn_checks::relax(&mut rules.storage, &Plan::storage_of(&withdrawal)?);
+        }
+        for former in FormerTriggers::all(app, [newest, client])? {
+            let renderer = TriggerRenderer::new(storage, &former.last.schema, &client.schema);
+            former
+                .triggers(&client.schema)?
+                .iter()
+                .for_each(|it| rules.give_trigger(it, &renderer));
         }
         if client.version == newest.version {
             return Ok(rules);
@@ -45,18 +55,24 @@ impl FormerRules {
                 }
             }
         }
-        for former in FormerTriggers::all(app, [newest, client])? {
-            let renderer = TriggerRenderer::new(storage, &former.last.schema, &client.schema);
-            former.triggers().for_each(|trigger| rules.give_trigger(trigger, &renderer));
-        }
         // This comes after the foreign keys, since a former key can't be a parent's.
         let had = Plan::storage_of(client)?;
         rules.give_conflict_targets(&had);
-        rules.triggers.extend(key_guards::guards(&rules.storage, &had, &client.schema));
+        rules.key_guards = key_guards::guards(&rules.storage, &had, &client.schema);
         mark_newer_keys(&mut rules.storage, &had, &client.schema);
         // Until here, each column's collation is the one that its keys have.
         rules.give_collations(&client.schema);
         Ok(rules)
+    }
+
+    /// The client's schema text. SQLite fires the last trigger first, so the former ones come before the
+    /// newest version's, and fire in the order that they would if they had never been dropped.
+    pub fn entries(self, [newest, client]: [&Schema; 2]) -> Vec<Entry> {
+        let mut entries = entries(&self.storage, newest, client);
+        let at = entries.len() - self.storage.triggers.len();
+        entries.splice(at..at, self.triggers);
+        entries.extend(self.key_guards);
+        entries
     }
 
     fn give_collations(&mut self, client: &Schema) {

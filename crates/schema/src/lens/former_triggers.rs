@@ -1,14 +1,17 @@
 //! The triggers that a release had to drop along with a table or column, and that older clients go on
-//! firing. That keeps a new column up with the old one after the release that drops the old one.
+//! firing. That keeps a new column up with the old one after the release that drops the old one. If
+//! other triggers kept the old one up with the new, newer clients go on firing those.
 
 use super::Captured;
 use crate::App;
 use crate::departures::{Place, has};
 use crate::effects::{Access, Triggered, Write, table_of};
 use crate::keys::may_drop;
+use crate::names::Names;
 use crate::plan::Plan;
-use crate::sql::{cause, mentioned, mentions};
-use crate::storage::StoredTrigger;
+use crate::publish::mark_triggers;
+use crate::sql::{Tokens, cause, mentioned, mentions};
+use crate::storage::{Storage, StoredTrigger};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Object, ObjectKind, Schema};
@@ -27,11 +30,17 @@ pub struct LastTrigger {
     /// All columns that it may write.
     writes: Vec<Place>,
     writes_only_dropped: bool,
+    /// The other tables that triggers for the same write pass its row on to, with how they write them.
+    onward: Vec<(TableId, Write)>,
+    /// Whether it writes a copy's values back to the dropped original.
+    passes_back: bool,
 }
 
 /// The triggers of one version, by their places among those that it is the last to have.
 pub struct FormerTriggers {
     pub last: Arc<AppVersion>,
+    /// Whether the client is newer than that version.
+    is_earlier: bool,
     all: Arc<[LastTrigger]>,
     fired: BTreeSet<usize>,
 }
@@ -40,33 +49,44 @@ impl FormerTriggers {
     /// Those that `client` fires. One former trigger may fire another, as when a column has been
     /// converted twice.
     pub fn all(app: &App, [newest, client]: [&AppVersion; 2]) -> Result<Vec<Self>> {
-        let (span, mut found) =
-            (Vec::from_iter(app.between(client.version, newest.version)), Vec::new());
+        let (span, mut found) = (
+            Vec::from_iter(app.between(newest.oldest_live.min(client.version), newest.version)),
+            Vec::new(),
+        );
         for (at, pair) in span.windows(2).enumerate() {
             let all = app.last_triggers([&pair[0], &pair[1]])?;
             if !all.is_empty() {
+                let (last, fired) = (pair[0].clone(), BTreeSet::new());
                 found.push((
-                    Self { last: pair[0].clone(), all, fired: BTreeSet::new() },
+                    Self { is_earlier: last.version < client.version, last, all, fired },
                     &span[at..],
                 ));
             }
         }
         let (mut written, mut is_done) = (BTreeSet::<Place>::new(), false);
         while !std::mem::replace(&mut is_done, true) {
-            for (Self { last, all, fired }, later) in &mut found {
+            for (Self { last, is_earlier, all, fired }, later) in &mut found {
                 for (at, it) in all.iter().enumerate() {
                     let reaches =
                         |place: &Place| has(&client.schema, *place) || written.contains(place);
                     let table = it.stored.table;
-                    let may_fire = !fired.contains(&at)
-                        && (client.schema.table(table).is_some()
-                            || written.iter().any(|it| it.0 == table))
-                        && it.has_its_objects([&last.schema, &newest.schema], &client.schema);
-                    if may_fire
-                        && (it.with_table
-                            || it.writes_only_dropped && it.writes.iter().any(reaches)
-                            || it.reads.iter().any(reaches) && !it.is_replaced(later)?)
+                    if fired.contains(&at)
+                        || !it.has_its_objects([&last.schema, &newest.schema], &client.schema)
                     {
+                        continue;
+                    }
+                    let has_table = client.schema.table(table).is_some()
+                        || written.iter().any(|it| it.0 == table);
+                    let fires = match *is_earlier {
+                        true => it.passes_back,
+                        false if !has_table => false,
+                        false if it.writes_only_dropped && it.writes.iter().any(reaches) => true,
+                        false => {
+                            (it.with_table || it.reads.iter().any(reaches))
+                                && !it.is_replaced(later)?
+                        }
+                    };
+                    if fires {
                         fired.insert(at);
                         written.extend(&it.writes);
                         is_done = false;
@@ -77,8 +97,18 @@ impl FormerTriggers {
         Ok(found.into_iter().map(|it| it.0).filter(|it| !it.fired.is_empty()).collect())
     }
 
-    pub fn triggers(&self) -> impl Iterator<Item = &StoredTrigger> {
-        self.fired.iter().map(|at| &self.all[*at].stored)
+    /// Their templates, with a mark for each name that the client spells otherwise.
+    pub fn triggers(&self, client: &Schema) -> Result<Vec<StoredTrigger>> {
+        let mut triggers = Vec::from_iter(self.fired.iter().map(|at| self.all[*at].stored.clone()));
+        if !self.is_earlier {
+            return Ok(triggers);
+        }
+        // They were marked only for the versions up to their own.
+        let names = Names::of(&self.last.schema);
+        triggers.iter_mut().for_each(|it| it.template = names.render(&it.template));
+        let mut storage = Storage { triggers, ..Storage::default() };
+        mark_triggers(&mut storage, &self.last.schema, &[client])?;
+        Ok(storage.triggers)
     }
 }
 
@@ -142,41 +172,93 @@ impl LastTrigger {
                     && writes.iter().all(|it| is_plain(it) && is_dropped(it)),
                 writes,
                 access,
+                onward: Vec::new(),
+                passes_back: false,
             };
             if trigger.with_table || trigger.writes_only_dropped || !trigger.reads.is_empty() {
                 found.push(trigger);
             }
         }
+        for at in 0..found.len() {
+            (found[at].onward, found[at].passes_back) =
+                (found[at].onward(&found), found[at].passes_back(&found));
+        }
         Ok(found)
     }
 
-    /// Whether a newer trigger does its work, which would otherwise be done twice. `span` runs from the
-    /// trigger's own version to the newest. Setting a column of the same table twice does no harm, so
-    /// that counts only in the release that dropped it.
+    fn onward(&self, all: &[Self]) -> Vec<(TableId, Write)> {
+        let mut onward = Vec::new();
+        for Self { access, .. } in all
+            .iter()
+            .filter(|it| (it.stored.table, it.fired_by) == (self.stored.table, self.fired_by))
+        {
+            onward.extend(access.inserts.iter().map(|it| (*it, Write::Insert)));
+            onward.extend(access.updates.iter().map(|it| (it.0, Write::Update)));
+            onward.extend(access.deletes.iter().map(|it| (*it, Write::Delete)));
+        }
+        onward.retain(|it| it.0 != self.stored.table);
+        onward
+    }
+
+    fn passes_back(&self, all: &[Self]) -> bool {
+        let feeds =
+            |one: &Self, other: &Self| one.writes.iter().any(|it| other.access.reads.contains(it));
+        let mut forward = all.iter().filter(|it| !it.writes_only_dropped);
+        self.writes_only_dropped
+            && !self.with_table
+            && forward.any(|it| feeds(it, self) && feeds(self, it))
+    }
+
+    /// Whether a newer trigger does its work, which would otherwise be done twice. That one may be on
+    /// its table, or on one that its row is passed on to. `span` runs from its own version to the newest.
     fn is_replaced(&self, span: &[Arc<AppVersion>]) -> Result<bool> {
-        let table = self.stored.table;
+        let own = self.stored.table;
         for (at, pair) in span.windows(2).enumerate() {
             let (before, after) = (&pair[0].schema, &pair[1].schema);
-            let is_rival = |it: &&Object| {
-                table_of(after, it).is_some_and(|it| it.id == table)
-                    && Write::firing(&it.sql) == self.fired_by
-                    && !before.objects.contains(it)
+            let rival = |it| {
+                let fired = (table_of(after, it)?.id, Write::firing(&it.sql));
+                // A later release may merge two tables that it splits rows between.
+                let is_onward =
+                    self.onward.contains(&fired) && (at == 0 || !self.access.writes(fired.0));
+                let is_fired = fired == (own, self.fired_by) || is_onward;
+                (is_fired && !before.objects.contains(it)).then_some((it, fired.0))
             };
-            let overlaps = |new: &Access| {
-                let shares_rows = |it: TableId| {
-                    let adds_or_removes =
-                        |of: &Access| of.inserts.contains(&it) || of.deletes.contains(&it);
-                    new.writes(it) && (adds_or_removes(new) || adds_or_removes(&self.access))
-                };
-                let mut columns = new.updates.intersection(&self.access.updates);
-                self.access.written().any(shares_rows) || columns.any(|it| at == 0 || it.0 != table)
-            };
-            let rivals = Vec::from_iter(after.objects.iter().filter(is_rival));
-            if accesses(after, &rivals)?.iter().any(overlaps) {
+            let (rivals, tables): (Vec<&Object>, Vec<_>) =
+                after.objects.iter().filter_map(rival).unzip();
+            if accesses(after, &rivals)?.iter().zip(tables).any(|(new, on)| self.overlaps(new, on))
+            {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Whether it writes what a trigger on this table does. To set a column of that table's row twice
+    /// does no harm, unless it is a running count.
+    fn overlaps(&self, new: &Access, on: TableId) -> bool {
+        let shares_rows = |it: TableId| {
+            let adds_or_removes =
+                |of: &Access| of.inserts.contains(&it) || of.deletes.contains(&it);
+            it != on && new.writes(it) && (adds_or_removes(new) || adds_or_removes(&self.access))
+        };
+        let mut columns = new.updates.intersection(&self.access.updates);
+        self.access.written().any(shares_rows) || columns.any(|it| it.0 != on || self.accumulates())
+    }
+
+    /// Whether it sets a column from that column's own value.
+    fn accumulates(&self) -> bool {
+        let tokens = Tokens::new(&self.stored.template);
+        let lists = tokens.all().filter(|at| tokens.follows(*at, &["SET"]));
+        let lists =
+            lists.map(|at| tokens.until(at, |at| tokens.is_any(at, &["WHERE", "FROM", ";"])));
+        lists.flat_map(|list| tokens.list(list)).any(|item| {
+            let column = tokens.name(item.start);
+            item.skip(1).any(|at| {
+                tokens.names(at, &column)
+                    && !tokens.names(at - 2, "new")
+                    && !tokens.names(at - 2, "excluded")
+            })
+        })
     }
 
     /// Whether the client has the trigger's views. A virtual table is shared by all versions, so once

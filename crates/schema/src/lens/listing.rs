@@ -3,16 +3,28 @@
 
 use crate::COUNTERS;
 use crate::names::HIDDEN;
+use crate::publish::bounded;
 use crate::sql::{Edits, Tokens, commas, literal, mentions, quote, results_of, target};
 use crate::storage::Storage;
 use crate::text::{self, Entry, Row};
 use std::collections::HashSet;
+use std::sync::OnceLock;
 use tidewater_model::schema::{ObjectKind, Schema};
 use tidewater_sqlite::declared::Declarations;
 
 /// A query that stands in for the table.
 #[derive(Debug)]
-pub struct Listing(String);
+pub struct Listing {
+    /// The kind, name and SQL of all that the client's version declared.
+    declared: Vec<(&'static str, String, String)>,
+    /// The stored tables and views of the app, as a list of strings.
+    owners: String,
+    /// The rows for `declared`. Few clients ask for them.
+    rows: OnceLock<Vec<String>>,
+}
+
+const COLUMNS: &str = "type, name, tbl_name, rootpage, sql";
+const NAMES: [&str; 2] = ["sqlite_master", "sqlite_schema"];
 
 impl Listing {
     /// `None` if the stored entries and the virtual tables of `newest` are just what `client` declared.
@@ -37,31 +49,89 @@ impl Listing {
         if declared.len() == stored.len() && stored.iter().all(is_declared) {
             return None;
         }
-        let rows = declared.iter().map(|&(kind, name, sql)| {
-            let table = match kind {
-                "index" | "trigger" => target(sql),
-                _ => name.clone(),
-            };
-            format!("('{kind}', {}, {}, 0, {})", literal(name), literal(&table), literal(sql))
-        });
+        let declared =
+            declared.into_iter().map(|(kind, name, sql)| (kind, name.clone(), sql.clone()));
         let owners = commas(stored.iter().map(|(table, _)| literal(table)));
-        let own = format!("SELECT * FROM main.sqlite_schema WHERE tbl_name NOT IN ({owners})");
-        Some(Self(match declared.is_empty() {
-            true => format!("({own})"),
-            false => format!("({own} UNION ALL VALUES {})", commas(rows)),
-        }))
+        Some(Self { declared: declared.collect(), owners, rows: OnceLock::new() })
     }
 
-    pub fn replace_in(&self, sql: &str) -> String {
-        let tokens = Tokens::new(sql);
-        // A subquery has no rowid, and nothing can be deleted from it.
-        if tokens.all().any(|at| tokens.names(at, "rowid") || tokens.is(at, "DELETE")) {
-            return sql.to_owned();
+    /// Each table is followed by the indexes that SQLite makes for its keys.
+    fn rows(&self) -> rusqlite::Result<&[String]> {
+        if let Some(rows) = self.rows.get() {
+            return Ok(rows);
         }
-        replace_sources(&tokens, &["sqlite_master", "sqlite_schema"], |alias, _| {
-            [format!("{} AS {alias}", self.0), String::new()]
-        })
+        let (scratch, mut rows) = (bounded()?, Vec::new());
+        let keys = "SELECT name FROM sqlite_schema WHERE tbl_name = ? AND sql IS NULL";
+        for (kind, name, sql) in &self.declared {
+            let table = literal(&if matches!(*kind, "index" | "trigger") {
+                target(sql)
+            } else {
+                name.clone()
+            });
+            rows.push(format!("'{kind}', {}, {table}, 0, {}", literal(name), literal(sql)));
+            if *kind == "table" {
+                // One that is behind a virtual table is there already.
+                if !scratch.table_exists(None, &**name)? {
+                    scratch.execute(sql, [])?;
+                }
+                for index in
+                    scratch.prepare(keys)?.query_map([name], |row| row.get::<_, String>(0))?
+                {
+                    rows.push(format!("'index', {}, {table}, 0, NULL", literal(&index?)));
+                }
+            }
+        }
+        Ok(self.rows.get_or_init(|| rows))
     }
+
+    pub fn replace_in(&self, sql: &str) -> rusqlite::Result<String> {
+        let tokens = Tokens::new(sql);
+        let is_named = |name: &&str| tokens.all().any(|at| tokens.names(at, name));
+        // Nothing can be deleted from a subquery.
+        if !NAMES.iter().any(is_named) || tokens.all().any(|at| tokens.is(at, "DELETE")) {
+            return Ok(sql.to_owned());
+        }
+        // A subquery has no rowid, unless as a column. The app's rows then come before the database's own.
+        let has_rowid = is_named(&"rowid");
+        let rows = self.rows()?;
+        let (mut query, sql) = match has_rowid {
+            true => (
+                format!("SELECT rowid + {} AS rowid, {COLUMNS}", rows.len()),
+                without_stars(&tokens),
+            ),
+            false => (format!("SELECT {COLUMNS}"), sql.to_owned()),
+        };
+        query += &format!(" FROM main.sqlite_schema WHERE tbl_name NOT IN ({})", self.owners);
+        let values = rows.iter().zip(1..).map(|(row, rowid)| match has_rowid {
+            true => format!("({rowid}, {row})"),
+            false => format!("({row})"),
+        });
+        if !rows.is_empty() {
+            query += &format!(" UNION ALL VALUES {}", commas(values));
+        }
+        Ok(replace_sources(&Tokens::new(&sql), &NAMES, |alias, _| {
+            [format!("({query}) AS {alias}"), String::new()]
+        }))
+    }
+}
+
+/// Spells out a `*` that is selected from `sqlite_schema` alone.
+fn without_stars(tokens: &Tokens) -> String {
+    let mut edits = Edits::new(tokens);
+    for select in tokens.all().filter(|at| tokens.is(*at, "SELECT")) {
+        let results = results_of(tokens, select);
+        let mut end = results.end + 1;
+        let name = tokens.eat_name(&mut end).to_ascii_lowercase();
+        let mut sources =
+            tokens.level(tokens.until(end, |at| {
+                tokens.is_any(at, &["WHERE", "GROUP", "ORDER", "LIMIT", "SELECT"])
+            }));
+        if NAMES.contains(&&*name) && !sources.any(|at| tokens.is_any(at, &[",", "JOIN"])) {
+            let stars = tokens.list(results).into_iter().filter(|it| tokens.is(it.end - 1, "*"));
+            stars.for_each(|star| edits.replace(star, format!(" {COLUMNS} ")));
+        }
+    }
+    edits.apply(tokens.all())
 }
 
 /// The names that other versions have for the tables with `AUTOINCREMENT`. Queries leave their
@@ -242,7 +312,7 @@ fn ends_in_alias(tokens: &Tokens, last: usize) -> bool {
     !ends_operand(last) && !is_operator(last - 1)
 }
 
-/// What `client` declared of its tables and views.
+/// What `client` declared of its tables, views and indexes.
 pub fn declarations(newest: &Schema, client: &Schema) -> Declarations {
     let of_kind = |kind| {
         client.objects.iter().filter(move |it| it.kind == kind).map(|it| (&it.name, &it.sql))
@@ -251,7 +321,8 @@ pub fn declarations(newest: &Schema, client: &Schema) -> Declarations {
     let is_known = |name: &String| of_modules(client).any(|it| it.0.eq_ignore_ascii_case(name));
     let unlisted = of_modules(newest).map(|it| it.0.clone()).filter(|it| !is_known(it)).collect();
     let tables = tables.chain(of_kind(ObjectKind::VirtualTable));
-    Declarations::new(tables, of_kind(ObjectKind::View), unlisted)
+    let indexes = of_kind(ObjectKind::Index).map(|(name, sql)| (name, target(sql), sql));
+    Declarations::new(tables, of_kind(ObjectKind::View), indexes, unlisted)
 }
 
 /// The names and definitions of virtual tables, and of the tables behind them.

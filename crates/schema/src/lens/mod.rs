@@ -8,6 +8,7 @@ mod captured;
 mod entries;
 mod former_rules;
 mod former_triggers;
+mod kept_up;
 mod key_guards;
 mod listing;
 mod newer_keys;
@@ -42,6 +43,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use tidewater_model::planted::planted;
 use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{Code, Result, StorageClass, ValueRef, Version};
+use tidewater_sqlite::clients::FORMER_TRIGGER;
 use tidewater_sqlite::declared::{Declarations, declare};
 
 #[derive(Debug, Default)]
@@ -59,6 +61,8 @@ pub struct Lens {
     pub(crate) app_names: HashSet<String>,
     /// For each hidden column, its name in the newest live version that has it.
     last_names: HashMap<String, String>,
+    /// Likewise for each hidden table.
+    last_table_names: HashMap<String, String>,
     /// Those of the virtual tables, and of the tables behind them.
     module_names: Vec<String>,
     /// The full-text tables with columns that this version doesn't know, and that can't be read back.
@@ -93,17 +97,27 @@ impl Lens {
         [newest, client]: [&AppVersion; 2],
     ) -> Result<Self> {
         let rules = FormerRules::of(app, storage, [newest, client])?;
-        let mut entries = entries(&rules.storage, &newest.schema, &client.schema);
-        entries.extend(rules.triggers.into_iter().chain(strays::guards(app, [newest, client])?));
+        let mut entries = rules.entries([&newest.schema, &client.schema]);
+        if planted("forget-former-triggers") {
+            entries.retain(|it| !it.name.starts_with(FORMER_TRIGGER));
+        }
+        entries.extend(strays::guards(app, [newest, client])?);
         OtherCounters::hide_in_app(&mut entries, storage, [&newest.schema, &client.schema]);
         let dropped = app.dropped_since(newest.oldest_live, newest, storage)?;
         let schemas = [&newest.schema, &client.schema];
-        let is_relaxed = app.returning_for([newest, client]).is_some();
-        Ok(Self {
+        let has_other_rules = app.returning_for([newest, client]).is_some()
+            || entries.iter().any(|it| it.name.starts_with(FORMER_TRIGGER));
+        let recomputed = kept_up::recomputed(&entries, storage, schemas)?;
+        let mut lens = Self {
             loose_keys: LooseKey::among(&dropped, storage, &client.schema),
             serves_clients: true,
-            ..Self::with_entries(storage, schemas, client.version, entries, is_relaxed)
-        })
+            ..Self::with_entries(storage, schemas, client.version, entries, has_other_rules)
+        };
+        for (table, column) in recomputed {
+            let name = client.schema.table(table).map_or("", |it| &it.name);
+            lens.differences.stop_keeping(name, &Names::default().column(table, column));
+        }
+        Ok(lens)
     }
 
     fn with_entries(
@@ -111,7 +125,7 @@ impl Lens {
         [newest, client]: [&Schema; 2],
         writer: Version,
         own_entries: Vec<Entry>,
-        is_relaxed: bool,
+        has_other_rules: bool,
     ) -> Self {
         let names = Names::of(client);
         let stored = storage.tables.iter().map(|t| Captured::stored(t, &names, client.table(t.id)));
@@ -133,7 +147,7 @@ impl Lens {
         lens.claim_names(client);
         if may_lack_marks(storage) {
             lens.stored = Some(entries(storage, newest, newest));
-        } else if !lens.is_newest || is_relaxed || lens.other_counters.is_some() {
+        } else if !lens.is_newest || has_other_rules || lens.other_counters.is_some() {
             lens.stored = Some(entries(storage, newest, newest)).filter(|e| *e != lens.entries);
         }
         if lens.stored.is_some() {
@@ -158,12 +172,31 @@ impl Lens {
     pub(crate) fn note_live(&mut self, live: &Schema) {
         self.claim_names(live);
         for entry in &self.entries {
+            if entry.name.starts_with(HIDDEN) {
+                let known = entry.table.and_then(|table| live.table(table));
+                self.last_table_names.extend(known.map(|it| (entry.name.clone(), it.name.clone())));
+            }
             for (id, hidden) in entry.columns.iter().filter(|it| it.1.starts_with(HIDDEN)) {
                 let table = entry.table.and_then(|table| live.table(table));
                 let known = table.and_then(|it| it.columns.iter().find(|it| it.id == *id));
                 self.last_names.extend(known.map(|it| (hidden.clone(), it.name.clone())));
             }
         }
+    }
+
+    /// An error's message, with the names that other versions have for what this one lacks.
+    pub fn without_hidden_names(&self, message: &str) -> String {
+        let mut pieces = message.split(HIDDEN);
+        let mut text = pieces.next().unwrap_or_default().to_owned();
+        for piece in pieces {
+            let end = piece.find(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+            let (rest_of_name, after) = piece.split_at(end.unwrap_or(piece.len()));
+            let name = format!("{HIDDEN}{rest_of_name}");
+            text +=
+                self.last_names.get(&name).or(self.last_table_names.get(&name)).unwrap_or(&name);
+            text += after;
+        }
+        text
     }
 
     pub(crate) fn identify(
@@ -294,7 +327,10 @@ impl Lens {
         }
         let sql = self.differences.rewrite(sql);
         Ok(match &self.listing {
-            Some(listing) if contains(&sql, "sqlite_") => listing.replace_in(&sql).into(),
+            Some(listing) if contains(&sql, "sqlite_") => listing
+                .replace_in(&sql)
+                .map_err(|error| Code::Unavailable.error(crate::sql::cause(&error)))?
+                .into(),
             _ => sql,
         })
     }
@@ -349,7 +385,7 @@ impl Lens {
         {
             return Ok(());
         }
-        Err(Code::SchemaLocked.error(format!(
+        Err(Code::SchemaLocked.error(self.without_hidden_names(&format!(
             "{}.{} is {} in schema version {}, which is locked, so it can't take a value of type \
              {}: convert the value, or publish a version that retypes the column",
             table.name,
@@ -357,7 +393,7 @@ impl Lens {
             column.declared_type,
             self.writer,
             class.name()
-        )))
+        ))))
     }
 }
 

@@ -3,23 +3,19 @@
 //! Publishing refuses a release that makes such writes possible, unless it abandons them. Earlier
 //! versions of Tidewater didn't, so the client's lens also has triggers that refuse the writes.
 
-use super::entries::entries;
 use super::former_rules::FormerRules;
-use super::{Captured, key_guards};
+use super::kept_up::{captured, triggered};
 use crate::App;
-use crate::departures::{Departure, Heirs, Place, column_at, name_of};
-use crate::effects::{Access, Triggered, Write};
-use crate::names::{HIDDEN, Names};
+use crate::departures::{Departure, Heirs, Place, column_at, has, name_of};
+use crate::effects::{Access, Write};
+use crate::names::HIDDEN;
 use crate::plan::Plan;
-use crate::publish::bounded;
-use crate::sql::{cause, literal, quote, same_value};
-use crate::storage::Storage;
+use crate::sql::{literal, quote, same_value};
 use crate::text::Entry;
-use crate::virtual_table::VirtualTable;
-use rusqlite::Connection;
 use std::collections::{BTreeMap, BTreeSet};
+use tidewater_model::planted::planted;
 use tidewater_model::schema::{AppVersion, Schema};
-use tidewater_model::{Code, Result, TableId};
+use tidewater_model::{Result, TableId, Version};
 
 /// One kind of write to a moved column, which no trigger passes on to its copy.
 pub struct Stray {
@@ -42,20 +38,56 @@ impl Stray {
             let abandoned = Plan::abandoned_by(&version)?;
             departures.retain(|it| !abandoned.contains(&it.from));
         }
-        if departures.is_empty() {
+        Self::among(app, versions, &departures)
+    }
+
+    /// Those that `client` could make between the copy of a move that `newest` completes, and `newest`.
+    /// Each comes with the first version that had no trigger for it.
+    pub fn since_the_copy(
+        app: &App,
+        [newest, previous, client]: [&AppVersion; 3],
+    ) -> Result<Vec<(Version, Self)>> {
+        let (mut moves, mut strays) = (app.departures([client, newest])?, Vec::new());
+        moves.retain(|it| it.copied_in < newest.version);
+        if !moves.is_empty() {
+            let earlier = app.departures([client, previous])?;
+            moves.retain(|it| earlier.iter().all(|known| known.from != it.from));
+        }
+        let Some(first) = moves.iter().map(|it| it.copied_in).min() else { return Ok(strays) };
+        let mut triggers = None;
+        for version in app.between(first, previous.version) {
+            let had = triggers.replace(Plan::storage_of(&version)?.triggers);
+            if had == triggers && moves.iter().all(|it| it.copied_in != version.version) {
+                continue;
+            }
+            let mut begun =
+                Vec::from_iter(moves.iter().filter(|it| it.copied_in <= version.version).cloned());
+            begun.iter_mut().for_each(|it| it.heirs.retain(|heir, _| has(&version.schema, *heir)));
+            strays.extend(
+                Self::among(app, [&version, client], &begun)?
+                    .into_iter()
+                    .map(|it| (version.version, it)),
+            );
+        }
+        Ok(strays)
+    }
+
+    fn among(
+        app: &App,
+        versions @ [newest, client]: [&AppVersion; 2],
+        departures: &[Departure],
+    ) -> Result<Vec<Self>> {
+        if departures.is_empty() || planted("let-writes-stray") {
             return Ok(Vec::new());
         }
         let storage = Plan::storage_of(newest)?;
         let rules = FormerRules::of(app, &storage, versions)?;
-        let mut entries = entries(&rules.storage, &newest.schema, &client.schema);
-        entries.extend(rules.triggers);
+        let entries = rules.entries([&newest.schema, &client.schema]);
         let tables = captured(&storage, [&newest.schema, &client.schema]);
-        let triggered =
-            database(&entries, &newest.schema).and_then(|it| Triggered::new(it, &tables));
-        let triggered = triggered.map_err(|error| Code::Unavailable.error(cause(&error)))?;
+        let triggered = triggered(&entries, &newest.schema, &tables)?;
 
         let mut strays = Vec::new();
-        for Departure { from, with_table, heirs } in &departures {
+        for Departure { from, with_table, heirs, .. } in departures {
             let table = client.schema.table(from.0).expect("the client has it");
             let by = |write| triggered.by(table, write, |id| id == from.1).unwrap_or_default();
             let [inserted, updated] =
@@ -138,22 +170,4 @@ fn missed(access: &Access, from: Place, heirs: &Heirs) -> Option<Place> {
         let unset = unset.map(|it| *it.0).or(first.filter(|_| !columns.any(|it| is_set(it.0))));
         unset.filter(|_| !access.inserts.contains(&table))
     })
-}
-
-fn captured(storage: &Storage, [newest, client]: [&Schema; 2]) -> Vec<Captured> {
-    let names = Names::of(client);
-    let stored = storage.tables.iter().map(|it| Captured::stored(it, &names, client.table(it.id)));
-    stored.chain(newest.tables.iter().filter(|it| it.shadow).map(Captured::from)).collect()
-}
-
-/// An empty database with a client's entries, and the virtual tables that those don't redefine.
-fn database(entries: &[Entry], newest: &Schema) -> rusqlite::Result<Connection> {
-    let connection = bounded()?;
-    for entry in entries {
-        key_guards::define_next_spelling(&connection, &entry.sql)?;
-        // A trigger that can't be made passes nothing on.
-        _ = connection.execute(&entry.sql, []);
-    }
-    VirtualTable::all(newest).for_each(|it| _ = connection.execute(it.tokens.sql, []));
-    Ok(connection)
 }

@@ -19,6 +19,7 @@ impl OwnRows<'_> {
         }
         let mut all = renames(old, new);
         all.extend(vanishing(old, new));
+        self.edit(|kind, sql| (kind == "trigger").then(|| with_columns_shown(sql, &all))?);
         let used = mentioned(self.own.iter().filter_map(|row| row.sql.as_ref()));
         let is_used = |name: &str| used.contains(&name.to_ascii_lowercase());
         let views = Vec::from_iter(old.iter().filter(|it| it.kind == "view" && is_used(&it.name)));
@@ -231,6 +232,23 @@ fn vanishing(old: &[Entry], new: &[Entry]) -> Vec<Rename> {
         }
     }
     renames
+}
+
+/// Gives the columns of a dropped table their names again, for a client that still has it. SQLite renames
+/// nothing in a trigger that inserts into or deletes from a table whose columns are all hidden. No two
+/// hidden columns share a name, so that needs no parser.
+fn with_columns_shown(sql: &str, renames: &[Rename]) -> Option<String> {
+    sql.contains(HIDDEN).then_some(())?;
+    let tokens = Tokens::new(sql);
+    let mut edits = Edits::new(&tokens);
+    for rename in renames.iter().filter(|it| it.is_column && it.table.starts_with(HIDDEN)) {
+        for at in
+            tokens.all().filter(|at| !tokens.is_literal(*at) && tokens.names(*at, &rename.from))
+        {
+            edits.replace(at..at + 1, format!("`{}`", rename.to.replace('`', "``")));
+        }
+    }
+    (!edits.is_empty()).then(|| edits.apply(tokens.all()))
 }
 
 /// Whether a rename stopped halfway, or left a name in double quotes to be taken for a string.

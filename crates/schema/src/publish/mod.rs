@@ -47,11 +47,11 @@ use storing::Storing;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::updates::{ClusterVersion, Since};
 use tidewater_model::{AppId, Code, Error, Timestamp, Version};
-pub(crate) use triggers::{renames as marking_renames, spelled_out};
+pub(crate) use triggers::{mark as mark_triggers, renames as marking_renames, spelled_out};
 pub use withdrawal::{check_may_be_staged, withdraw};
 
-const NOT_FINALIZED: &str = "writes can't be abandoned until the update of Tidewater is complete: \
-                             finalize first, with `tidewater cluster finalize`";
+const NOT_FINALIZED: &str = "data can't be moved from under a live version until the update of \
+                             Tidewater is complete: finalize first, with `tidewater cluster finalize`";
 
 /// What a team sends to make an app's next version.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -47,7 +47,7 @@ pub fn inherit_ids(
         let new = events[drop].after.table(new).expect("it outlives the drop").clone();
         let mut inherited = inherited(&read, &old, &new, &|id| storing.is_known(old.id, id));
         let unchanged = read.sources.iter().filter_map(|(new, source)| match source {
-            Source::Plain(id) | Source::Filled(id) => {
+            Source::Plain(id) | Source::Filled(id, _) => {
                 (inherited.get(new)?.id == *id).then_some(*id)
             }
             // Older versions read these too, and `protect_casts` sees that they need no other change.
@@ -91,11 +91,12 @@ impl Rebuilding {
     /// The affinity that the copy gives a column, if it does nothing with it but take it along.
     pub fn carries(&self, table: &Table, column: &Column, storage: &Storage) -> Option<Affinity> {
         let mut uses = self.read.sources.iter().filter(|(_, source)| match source {
-            Source::Plain(id) | Source::Filled(id) | Source::Cast(id, _) => *id == column.id,
+            Source::Plain(id) | Source::Filled(id, _) | Source::Cast(id, _) => *id == column.id,
             Source::Computed(ids) => ids.contains(&column.id),
             Source::Unknown => true,
         });
-        let (Some((new, Source::Plain(_) | Source::Filled(_))), None) = (uses.next(), uses.next())
+        let (Some((new, Source::Plain(_) | Source::Filled(_, _))), None) =
+            (uses.next(), uses.next())
         else {
             return None;
         };
@@ -364,7 +365,7 @@ fn inherited(
         match copy.sources.iter().find(|(id, _)| *id == new.id).map(|(_, source)| source) {
             _ if new.generated != old.generated => None,
             Some(Source::Plain(id)) if *id == old.id => Some(if is_namesake { 0 } else { 1 }),
-            Some(Source::Filled(id)) if *id == old.id => Some(if is_namesake { 2 } else { 3 }),
+            Some(Source::Filled(id, _)) if *id == old.id => Some(if is_namesake { 2 } else { 3 }),
             Some(Source::Computed(ids)) if ids.contains(&old.id) && is_namesake => Some(2),
             Some(Source::Cast(id, _)) if *id == old.id && is_namesake => Some(2),
             Some(Source::Unknown) if is_namesake => Some(2),

@@ -5,12 +5,16 @@
 
 use super::{Migration, Mistake};
 use crate::App;
-use crate::departures::{Place, has, is_among, name_of};
+use crate::departures::{Departure, Place, has, is_among, name_of};
 use crate::effects::Write;
 use crate::lens::Stray;
 use std::collections::BTreeSet;
 use tidewater_model::Version;
 use tidewater_model::schema::AppVersion;
+use tidewater_model::updates::ClusterVersion;
+
+/// A node of an earlier one doesn't fire a trigger that was dropped with a column which it reads.
+const FIRES_FORMER_TRIGGERS: ClusterVersion = ClusterVersion(4);
 
 /// The columns whose writes the app's newest version abandons, as the migration that made it asks.
 pub fn abandoned(app: &App, migration: &Migration) -> Result<BTreeSet<Place>, Mistake> {
@@ -21,12 +25,15 @@ pub fn abandoned(app: &App, migration: &Migration) -> Result<BTreeSet<Place>, Mi
     let Some(previous) = live.clone().next() else { return Ok(abandoned) };
     for client in live {
         let mut strays = Stray::all(app, [&newest, &client])?;
-        let is_named = |it: &mut Stray| {
+        let gaps = Stray::since_the_copy(app, [&newest, &previous, &client])?;
+        let is_named = |it: &Place| {
             [&client, &previous]
                 .iter()
-                .any(|of| is_among(&migration.abandon_writes, &of.schema, it.from))
+                .any(|of| is_among(&migration.abandon_writes, &of.schema, *it))
         };
-        abandoned.extend(strays.extract_if(.., is_named).map(|it| it.from));
+        abandoned.extend(
+            strays.iter().chain(gaps.iter().map(|it| &it.1)).map(|it| it.from).filter(is_named),
+        );
         strays.retain(|it| !abandoned.contains(&it.from) && !it.changes_key(&client.schema));
         if !strays.is_empty() {
             // An app is never refused for its past. The client's lens refuses those writes instead.
@@ -36,6 +43,24 @@ pub fn abandoned(app: &App, migration: &Migration) -> Result<BTreeSet<Place>, Mi
         }
         if !strays.is_empty() {
             return Err(refusal(&strays, [&newest, &client]));
+        }
+        let is_lost = |it: &Stray| !abandoned.contains(&it.from) && !it.changes_key(&client.schema);
+        if let Some((version, stray)) = gaps.iter().find(|it| is_lost(&it.1)) {
+            let name = name_of(&client.schema, stray.from, stray.with_table).unwrap_or_default();
+            return Err(Mistake::new(format!(
+                "the copy of {name} may lack writes of version {}, since version {version} had no \
+                 trigger to pass on its {}s. Copy it again in this file, or publish with \
+                 --abandon-writes {name}",
+                client.version,
+                stray.write.keyword().to_ascii_lowercase()
+            )));
+        }
+        if migration.cluster_version < FIRES_FORMER_TRIGGERS {
+            let drops =
+                |it: &Departure| !has(&newest.schema, it.from) && has(&previous.schema, it.from);
+            if app.departures([&client, &newest])?.iter().any(drops) {
+                return Err(Mistake::new(super::NOT_FINALIZED));
+            }
         }
     }
     Ok(abandoned)

@@ -15,8 +15,8 @@ use tidewater_model::schema::Table;
 #[derive(Clone, PartialEq)]
 pub enum Source {
     Plain(ColumnId),
-    /// Only its NULLs are filled in.
-    Filled(ColumnId),
+    /// Only its NULLs are filled in, perhaps from these other columns.
+    Filled(ColumnId, Vec<ColumnId>),
     /// Nothing but a `CAST` of it to this type. No column converts to a blob, so that isn't one.
     Cast(ColumnId, String),
     /// An expression that names these.
@@ -208,18 +208,21 @@ impl<'a> Select<'a> {
             && tokens.after(item.start + 1) == end;
         let casts = tokens.is(item.start, "CAST") && tokens.after(item.start + 1) == end;
         let is_blob = |name| Affinity::of(tokens.text(name), false) == Affinity::None;
+        let named = |span: Span| {
+            let starts = span.filter(|at| !tokens.follows(*at, &["."]));
+            starts.filter_map(|at| Some(self.column(at)?.0)).collect()
+        };
         match self.column(item.start + if fills || casts { 2 } else { 0 }) {
             Some((id, next)) if casts && tokens.is(next, "AS") && !is_blob(next + 1..end - 1) => {
                 Source::Cast(id, tokens.text(next + 1..end - 1).to_owned())
             }
-            Some((id, next)) if fills && tokens.is(next, ",") => Source::Filled(id),
+            Some((id, next)) if fills && tokens.is(next, ",") => {
+                Source::Filled(id, named(next..end))
+            }
             Some((id, next)) if !fills && next + usize::from(tokens.is_identifier(next)) == end => {
                 Source::Plain(id)
             }
-            _ => {
-                let starts = (item.start..end).filter(|at| !tokens.follows(*at, &["."]));
-                Source::Computed(starts.filter_map(|at| Some(self.column(at)?.0)).collect())
-            }
+            _ => Source::Computed(named(item.start..end)),
         }
     }
 

@@ -88,6 +88,14 @@ impl TableMappings {
         self.0.get(&table.to_ascii_lowercase())
     }
 
+    /// Has a `REPLACE` no longer keep a hidden column's value.
+    pub fn stop_keeping(&mut self, table: &str, column: &str) {
+        if let Some(mapping) = self.0.get_mut(&table.to_ascii_lowercase()) {
+            mapping.kept.retain(|it| it != column);
+            mapping.replaces &= !mapping.kept.is_empty();
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

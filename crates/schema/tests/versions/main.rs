@@ -5,6 +5,7 @@ mod differential;
 mod earlier;
 mod fleet;
 mod forms;
+mod moves;
 mod old_clients;
 mod own;
 mod rebuilds;

@@ -7,7 +7,13 @@ const USERS: &str = "CREATE TABLE users(id INTEGER PRIMARY KEY, email TEXT, seen
                      CREATE UNIQUE INDEX one ON users(email)";
 const UPSERT: &str =
     "INSERT INTO users(email) VALUES ('a') ON CONFLICT (email) DO UPDATE SET seen = seen + 1";
-const INDEXES: &str = "SELECT count(*) FROM main.sqlite_schema WHERE type = 'index' AND rowid";
+
+/// How many indexes are stored, which no client is shown.
+fn stored_indexes(fleet: &mut Fleet) -> u32 {
+    fleet.upgrade().unwrap();
+    let count = "SELECT count(*) FROM main.sqlite_schema WHERE type = 'index'";
+    fleet.connection.query_row(count, [], |row| row.get(0)).unwrap()
+}
 
 #[test]
 fn a_key_that_is_gone_finds_old_clients_conflicts_and_constrains_nobody() {
@@ -26,9 +32,9 @@ fn a_key_that_is_gone_finds_old_clients_conflicts_and_constrains_nobody() {
     assert_eq!(fleet.sql(1, "SELECT id FROM users WHERE email = 'a' ORDER BY id"), "5 6 7");
     fleet.sql(1, "DELETE FROM users WHERE id = 6");
     assert_eq!(fleet.sql(3, "SELECT name FROM pragma_index_list('users')"), "");
-    assert_eq!(fleet.sql(3, INDEXES), "1");
+    assert_eq!(stored_indexes(&mut fleet), 1);
     fleet.try_publish("", Some(2)).unwrap();
-    assert_eq!(fleet.sql(4, INDEXES), "0");
+    assert_eq!(stored_indexes(&mut fleet), 0);
 }
 
 #[test]

@@ -1,0 +1,401 @@
+//! Releases that move data, beside older clients that go on writing.
+
+use crate::fleet::Fleet;
+use tidewater_model::Timestamp;
+use tidewater_model::planted::plant;
+use tidewater_schema::{Migration, publish, withdraw};
+
+const JOBS: &str = "CREATE TABLE sites(id INTEGER PRIMARY KEY, name);
+    CREATE TABLE jobs(id INTEGER PRIMARY KEY, title, price INT, site REFERENCES sites ON DELETE CASCADE);
+    CREATE TABLE leads(id INTEGER PRIMARY KEY, title); CREATE TABLE log(what);";
+const CONVERT: &str = "ALTER TABLE jobs ADD cents INT; UPDATE jobs SET cents = price * 100;";
+const DROP: &str = "ALTER TABLE jobs DROP price;";
+const COPY: &str = "CREATE TABLE tasks(id INTEGER PRIMARY KEY, title, urgent);
+    INSERT INTO tasks(id, title) SELECT id, title FROM jobs;";
+
+/// Triggers that keep one column of `jobs` at a multiple of another.
+fn keeping_up(from: &str, to: &str, factor: u32) -> [String; 2] {
+    let body =
+        format!("BEGIN UPDATE jobs SET {to} = new.{from} * {factor} WHERE id = new.id; END;");
+    [
+        format!("CREATE TRIGGER add_{to} AFTER INSERT ON jobs WHEN new.{to} IS NULL {body}"),
+        format!("CREATE TRIGGER set_{to} AFTER UPDATE OF {from} ON jobs {body}"),
+    ]
+}
+
+fn contract(from: &str, to: &str) -> String {
+    format!(
+        "DROP TRIGGER IF EXISTS add_{to}; DROP TRIGGER IF EXISTS set_{to}; ALTER TABLE jobs DROP {from};"
+    )
+}
+
+fn rebuild(columns: &str, values: &str) -> String {
+    format!(
+        "CREATE TABLE new(id INTEGER PRIMARY KEY, {columns}); INSERT INTO new SELECT id, {values} FROM jobs;
+         DROP TABLE jobs; ALTER TABLE new RENAME TO jobs;"
+    )
+}
+
+fn expanded() -> Fleet {
+    let mut fleet = Fleet::new(JOBS);
+    fleet.sql(1, "INSERT INTO jobs(id, price) VALUES (1, 5)");
+    fleet.publish(&(CONVERT.to_owned() + &keeping_up("price", "cents", 100).concat()));
+    fleet
+}
+
+#[test]
+fn each_kind_of_move_is_refused_until_it_retires_or_abandons() {
+    let places = "CREATE TABLE places(id INTEGER PRIMARY KEY, name); INSERT INTO places SELECT * FROM sites;";
+    let repoint = "ALTER TABLE jobs ALTER COLUMN site TO site REFERENCES places";
+    let [adds, sets] = keeping_up("price", "cents", 100);
+    for (earlier, sql, name) in [
+        (String::new(), format!("{CONVERT} {DROP}"), "jobs.price"),
+        (CONVERT.into(), DROP.into(), "jobs.price"),
+        (format!("{CONVERT} {adds}"), contract("price", "cents"), "jobs.price"),
+        (format!("{CONVERT} {sets}"), contract("price", "cents"), "jobs.price"),
+        (String::new(), rebuild("title, site, cents", "title, site, price * 100"), "jobs.price"),
+        (
+            String::new(),
+            format!(
+                "ALTER TABLE jobs ADD cents; {sets} UPDATE jobs SET price = price; {}",
+                contract("price", "cents")
+            ),
+            "jobs.price",
+        ),
+        (String::new(), format!("UPDATE jobs SET title = title || price; {DROP}"), "jobs.price"),
+        (
+            String::new(),
+            format!("CREATE TABLE prices AS SELECT id, price FROM jobs; {DROP}"),
+            "jobs.price",
+        ),
+        (String::new(), format!("{COPY} DROP TABLE jobs"), "jobs"),
+        (COPY.into(), "DROP TABLE jobs".into(), "jobs"),
+        (String::new(), rebuild("title, site", "coalesce(title, price), site"), "jobs.price"),
+        (
+            String::new(),
+            format!(
+                "CREATE VIRTUAL TABLE r USING rtree(id, a, b); INSERT INTO r SELECT id, price, price FROM jobs; {DROP}"
+            ),
+            "jobs.price",
+        ),
+        (
+            COPY.into(),
+            "ALTER TABLE jobs RENAME TO old; CREATE VIEW jobs AS SELECT * FROM tasks".into(),
+            "jobs",
+        ),
+        (
+            String::new(),
+            "INSERT INTO jobs(title) SELECT title FROM leads; DROP TABLE leads".into(),
+            "leads",
+        ),
+        (
+            "CREATE TABLE via AS SELECT * FROM leads".into(),
+            "INSERT INTO log SELECT title FROM via; DROP TABLE via; DROP TABLE leads".into(),
+            "leads",
+        ),
+        (String::new(), format!("{places} {repoint}"), "sites"),
+        (places.into(), repoint.into(), "sites"),
+    ] {
+        let fleet = || {
+            let mut fleet = Fleet::new(JOBS);
+            fleet.publish(&earlier);
+            fleet
+        };
+        let refusal = fleet().refusal(&sql);
+        assert!(refusal.contains("--retire-before") && refusal.contains("triggers"), "{refusal}");
+        assert!(fleet().try_abandoning(&sql, None, &["log", "jobs.title"]).is_err(), "{sql}");
+        fleet().try_publish(&sql, Some(3)).unwrap();
+        let mut fleet = fleet();
+        fleet.try_abandoning(&sql, None, &[name, "via"]).expect(&sql);
+        // What has been abandoned is neither refused later, nor guarded.
+        fleet.publish("DELETE FROM log");
+        fleet.sql(1, "INSERT INTO sites VALUES (1, 'North')");
+        fleet.sql(1, "INSERT INTO leads VALUES (1, 'Pump')");
+        fleet.sql(1, "INSERT INTO jobs VALUES (1, 'Pump', 5, NULL)");
+    }
+}
+
+#[test]
+fn what_moves_nothing_is_published() {
+    let touch =
+        "CREATE TRIGGER touch AFTER UPDATE ON jobs BEGIN INSERT INTO log VALUES (new.title); END;";
+    let same = rebuild("title, price INT CHECK (price > 0), site", "title, price, site");
+    for releases in [
+        vec![DROP, "DROP TABLE jobs"],
+        vec![CONVERT, "ALTER TABLE jobs DROP cents", DROP],
+        vec![COPY, "ALTER TABLE jobs DROP price", "DROP TABLE tasks", "DROP TABLE jobs"],
+        vec!["DELETE FROM jobs WHERE price IS NULL; UPDATE jobs SET price = price + 1", DROP],
+        vec![touch, "UPDATE jobs SET price = price * 2", DROP],
+        vec!["UPDATE jobs SET price = price * 2, title = lower(title)", DROP],
+        vec![&format!("{same} {touch}"), &format!("{same} {touch}"), DROP],
+        vec![&rebuild("title, site, rank", "title, site, length(title)")],
+    ] {
+        let mut fleet = Fleet::new(JOBS);
+        releases.iter().for_each(|sql| fleet.try_publish(sql, None).expect(sql));
+    }
+}
+
+#[test]
+fn older_clients_keep_a_column_up_through_several_conversions() {
+    for last in
+        [contract("price", "cents"), rebuild("title, site, cents INT", "title, site, cents")]
+    {
+        let mut fleet = expanded();
+        fleet.publish(&last);
+        fleet.publish("ALTER TABLE jobs ADD tax; UPDATE jobs SET tax = 1");
+        fleet.publish(&format!(
+            "ALTER TABLE jobs ADD mills; UPDATE jobs SET mills = cents * 10; {}",
+            keeping_up("cents", "mills", 10).concat()
+        ));
+        fleet.publish(&(contract("cents", "mills") + "ALTER TABLE jobs RENAME mills TO price"));
+        fleet.sql(1, "UPDATE jobs SET price = 9");
+        fleet.sql(1, "INSERT INTO jobs(id, price) VALUES (2, 2)");
+        fleet.sql(3, "INSERT INTO jobs(id, cents) VALUES (3, 30)");
+        fleet.sql(6, "INSERT INTO jobs(id, price) VALUES (4, 4)");
+        assert_eq!(fleet.sql(6, "SELECT price FROM jobs"), "9000 2000 300 4");
+    }
+}
+
+#[test]
+fn an_older_clients_replace_reaches_the_column_that_triggers_keep_up() {
+    let mut fleet = expanded();
+    fleet.publish("ALTER TABLE jobs ADD note; UPDATE jobs SET note = 'kept'");
+    for (newest, price) in [(3, 7), (4, 8)] {
+        fleet.sql(1, &format!("REPLACE INTO jobs(id, price) VALUES (1, {price})"));
+        assert_eq!(fleet.sql(newest, "SELECT cents, note FROM jobs"), format!("{price}00|'kept'"));
+        fleet.publish(&if newest == 3 { contract("price", "cents") } else { String::new() });
+    }
+}
+
+#[test]
+fn a_trigger_that_is_replaced_as_its_column_goes_fires_only_once() {
+    let audit = |what: &str| {
+        format!(
+            "CREATE TRIGGER audit AFTER INSERT ON jobs BEGIN INSERT INTO log VALUES ({what}); END;"
+        )
+    };
+    let (drop, new) = (format!("DROP TRIGGER audit; {DROP}"), audit("new.title"));
+    for (releases, logged) in [
+        ([format!("{drop} {new}"), String::new()], "'Pump'"),
+        ([drop.clone(), new], "'Pump'"),
+        ([drop, String::new()], "5"),
+    ] {
+        let mut fleet = Fleet::new(&(JOBS.to_owned() + &audit("new.price")));
+        releases.iter().for_each(|sql| fleet.publish(sql));
+        fleet.sql(1, "INSERT INTO jobs(title, price) VALUES ('Pump', 5)");
+        assert_eq!(fleet.sql(3, "SELECT * FROM log"), logged);
+    }
+}
+
+#[test]
+fn a_copied_table_needs_a_trigger_for_each_kind_of_write() {
+    let triggers = [
+        "CREATE TRIGGER i AFTER INSERT ON jobs BEGIN INSERT INTO tasks(id, title) VALUES (new.id, new.title); END;",
+        "CREATE TRIGGER u AFTER UPDATE ON jobs BEGIN UPDATE tasks SET title = new.title WHERE id = old.id; END;",
+        "CREATE TRIGGER d AFTER DELETE ON jobs BEGIN DELETE FROM tasks WHERE id = old.id; END;",
+    ];
+    for (at, (kind, decoy)) in [
+        ("inserts", "CREATE TRIGGER i AFTER INSERT ON jobs BEGIN SELECT count(*) FROM tasks; END;"),
+        (
+            "updates",
+            "CREATE TRIGGER u AFTER UPDATE ON jobs BEGIN UPDATE tasks SET urgent = new.title; END;",
+        ),
+        (
+            "deletes",
+            "CREATE TRIGGER d AFTER DELETE ON jobs BEGIN INSERT INTO log VALUES ('tasks'); END;",
+        ),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let (mut fleet, mut some) = (Fleet::new(JOBS), triggers);
+        some[at] = decoy;
+        fleet.publish(&(COPY.to_owned() + &some.concat()));
+        let refusal = fleet.refusal("DROP TABLE jobs");
+        assert!(refusal.contains(&format!("its {kind} in tasks.")), "{refusal}");
+    }
+    let mut fleet = Fleet::new(JOBS);
+    fleet.publish(&(COPY.to_owned() + &triggers.concat()));
+    fleet.publish("DROP TABLE jobs");
+    fleet.sql(1, "INSERT INTO jobs(id, title) VALUES (1, 'Pump'), (2, 'Valve')");
+    fleet.sql(1, "UPDATE jobs SET title = 'Drain', id = id");
+    fleet.sql(1, "DELETE FROM jobs WHERE id = 1");
+    let refusal = fleet.try_sql(1, "UPDATE jobs SET id = 3").unwrap_err();
+    assert!(refusal.contains("newer clients would never see this write"), "{refusal}");
+    assert_eq!(fleet.sql(3, "SELECT id, title FROM tasks"), "2|'Drain'");
+}
+
+#[test]
+fn triggers_that_pass_writes_on_stay_while_an_older_version_needs_them() {
+    let mut fleet = expanded();
+    fleet.publish("ALTER TABLE jobs RENAME price TO was; ALTER TABLE jobs RENAME cents TO price");
+    assert!(fleet.refusal("DROP TRIGGER set_cents").contains("--abandon-writes jobs.price"));
+}
+
+#[test]
+fn a_withdrawal_drops_writes_to_a_copy_only_if_it_names_that() {
+    let withdrawn = |fleet: &Fleet, names: &[&str]| {
+        let names = Vec::from_iter(names.iter().map(|it| it.to_string()));
+        withdraw(&fleet.app, Timestamp::default(), &names).map_err(|it| it.cause)
+    };
+    let mut fleet = Fleet::new(JOBS);
+    fleet.try_abandoning(&format!("{COPY} DROP TABLE jobs"), None, &["jobs"]).unwrap();
+    assert!(withdrawn(&fleet, &["jobs"]).unwrap_err().ends_with("--abandon-writes tasks"));
+    withdrawn(&fleet, &["Tasks"]).unwrap();
+
+    let mut fleet = expanded();
+    withdrawn(&fleet, &[]).unwrap();
+    fleet.publish(&contract("price", "cents"));
+    fleet.app = withdrawn(&fleet, &[]).unwrap();
+    assert!(withdrawn(&fleet, &[]).unwrap_err().ends_with("--abandon-writes jobs.cents"));
+    withdrawn(&fleet, &["jobs.cents"]).unwrap();
+}
+
+#[test]
+fn data_moves_from_under_a_live_version_only_once_an_update_is_finalized() {
+    for (fleet, sql) in
+        [(Fleet::new(JOBS), format!("{CONVERT} {DROP}")), (expanded(), contract("price", "cents"))]
+    {
+        let cluster_version = tidewater_formats::cluster::ClusterVersion(3);
+        let migration = Migration {
+            sql,
+            abandon_writes: vec!["jobs".into()],
+            cluster_version,
+            ..Migration::default()
+        };
+        assert!(publish(&fleet.app, &migration).unwrap_err().cause.contains("finalize first"));
+    }
+}
+
+#[test]
+fn a_table_that_a_cascade_reaches_is_not_dropped_from_under_its_index_or_total() {
+    let search = "CREATE VIRTUAL TABLE search USING fts5(title);";
+    for (on, body, drops, is_refused) in [
+        ("DELETE ON jobs", "DELETE FROM search WHERE rowid = old.id", "DROP TABLE jobs", true),
+        ("DELETE ON jobs", "UPDATE log SET what = what - 1", "DROP TABLE jobs", true),
+        ("DELETE ON jobs", "INSERT INTO log VALUES (old.id)", "DROP TABLE jobs", false),
+        ("DELETE ON jobs", "DELETE FROM search", "DROP TABLE jobs; DROP TABLE sites", false),
+        ("INSERT ON jobs", "INSERT INTO search VALUES (new.title)", "DROP TABLE jobs", false),
+        ("DELETE ON leads", "DELETE FROM search", "DROP TABLE leads", false),
+    ] {
+        let mut fleet =
+            Fleet::new(&format!("{JOBS} {search} CREATE TRIGGER t AFTER {on} BEGIN {body}; END"));
+        let refusal = fleet.try_publish(drops, None).err();
+        assert_eq!(
+            refusal.is_some_and(|it| it.cause.contains("without firing")),
+            is_refused,
+            "{body}"
+        );
+        fleet.try_publish(if is_refused { drops } else { "" }, Some(2)).unwrap();
+    }
+}
+
+#[test]
+fn an_own_trigger_serves_older_clients_once_its_table_is_dropped() {
+    let mut fleet = Fleet::new(JOBS);
+    fleet.sql(1, "CREATE TABLE visits(site)");
+    fleet.sql(1, "CREATE TRIGGER i AFTER INSERT ON visits BEGIN INSERT INTO leads(title) VALUES (new.site); END");
+    fleet.sql(1, "CREATE TRIGGER d AFTER DELETE ON visits BEGIN DELETE FROM leads WHERE title = old.site; END");
+    fleet.sql(1, "INSERT INTO visits VALUES ('mill')");
+    fleet.publish("DROP TABLE leads");
+    fleet.sql(1, "INSERT INTO visits VALUES ('quay')");
+    fleet.sql(1, "DELETE FROM visits WHERE site = 'mill'");
+    assert_eq!(fleet.sql(1, "SELECT title FROM leads"), "'quay'");
+}
+
+#[test]
+fn triggers_that_came_after_the_copy_need_another_copy() {
+    let mut fleet = Fleet::new(JOBS);
+    fleet.publish(CONVERT);
+    fleet.sql(1, "INSERT INTO jobs(id, price) VALUES (1, 5)");
+    fleet.publish(&keeping_up("price", "cents", 100).concat());
+    assert!(fleet.refusal(&contract("price", "cents")).contains("Copy it again"));
+    fleet.publish(&format!("UPDATE jobs SET cents = price * 100; {}", contract("price", "cents")));
+    assert_eq!(fleet.sql(4, "SELECT cents FROM jobs"), "500");
+}
+
+const BOTH_WAYS: &str = "CREATE TABLE tasks(id INTEGER PRIMARY KEY, title, cents);
+    INSERT INTO tasks SELECT id, title, price * 100 FROM jobs;
+    CREATE TRIGGER ji AFTER INSERT ON jobs WHEN new.id NOT IN (SELECT id FROM tasks)
+    BEGIN INSERT INTO tasks VALUES (new.id, new.title, new.price * 100); END;
+    CREATE TRIGGER ju AFTER UPDATE ON jobs
+    BEGIN UPDATE tasks SET title = new.title, cents = new.price * 100 WHERE id = new.id; END;
+    CREATE TRIGGER jd AFTER DELETE ON jobs BEGIN DELETE FROM tasks WHERE id = old.id; END;
+    CREATE TRIGGER ti AFTER INSERT ON tasks WHEN new.id NOT IN (SELECT id FROM jobs)
+    BEGIN INSERT INTO jobs(id, title, price) VALUES (new.id, new.title, new.cents / 100); END;
+    CREATE TRIGGER tu AFTER UPDATE ON tasks
+    BEGIN UPDATE jobs SET title = new.title, price = new.cents / 100 WHERE id = new.id; END;
+    CREATE TRIGGER td AFTER DELETE ON tasks BEGIN DELETE FROM jobs WHERE id = old.id; END;";
+const DROP_JOBS: &str = "DROP TRIGGER ti; DROP TRIGGER tu; DROP TRIGGER td; DROP TABLE jobs;";
+
+#[test]
+fn newer_clients_go_on_passing_their_writes_back_while_the_original_is_live() {
+    let mut fleet = Fleet::new(JOBS);
+    fleet.publish(BOTH_WAYS);
+    fleet.publish(DROP_JOBS);
+    fleet.publish("ALTER TABLE tasks RENAME TO jobs; ALTER TABLE jobs RENAME cents TO price");
+    fleet.sql(3, "INSERT INTO tasks(title, cents) VALUES ('Pump', 500), ('Drain', 0)");
+    fleet.sql(1, "INSERT INTO jobs(title, price) VALUES ('Tap', 2)");
+    fleet.sql(4, "UPDATE jobs SET price = 900 WHERE id = 1");
+    fleet.sql(4, "DELETE FROM jobs WHERE id = 2");
+    fleet.sql(1, "UPDATE jobs SET title = 'Valve' WHERE id = 1");
+    assert_eq!(fleet.sql(1, "SELECT id, title, price FROM jobs"), "1|'Valve'|9 3|'Tap'|2");
+    fleet.try_publish("", Some(3)).unwrap();
+    fleet.sql(5, "INSERT INTO jobs VALUES (4, 'Tank', 1)");
+    assert_eq!(fleet.sql(5, "SELECT * FROM jobs"), "1|'Valve'|900 3|'Tap'|200 4|'Tank'|1");
+}
+
+#[test]
+fn a_total_that_moves_to_the_copy_counts_an_older_clients_row_once() {
+    let counting = |table: &str| {
+        format!(
+            "CREATE TRIGGER n AFTER INSERT ON {table} BEGIN UPDATE log SET what = what + 1; END;"
+        )
+    };
+    let mut fleet = Fleet::new(&format!("{JOBS} INSERT INTO log VALUES (0); {}", counting("jobs")));
+    fleet.publish(BOTH_WAYS);
+    fleet.publish(&format!("{DROP_JOBS} {}", counting("tasks")));
+    fleet.sql(1, "INSERT INTO jobs(title) VALUES ('Pump')");
+    fleet.sql(3, "INSERT INTO tasks(title) VALUES ('Tap')");
+    assert_eq!(fleet.sql(3, "SELECT what FROM log"), "2");
+}
+
+#[test]
+fn a_new_trigger_on_the_new_column_does_not_replace_the_one_that_fills_it() {
+    let mut fleet = expanded();
+    let floor = "CREATE TRIGGER floor AFTER INSERT ON jobs WHEN new.cents < 0
+        BEGIN UPDATE jobs SET cents = 0 WHERE id = new.id; END;";
+    fleet.publish(&(contract("price", "cents") + floor));
+    fleet.sql(1, "INSERT INTO jobs(id, price) VALUES (2, 7)");
+    assert_eq!(fleet.sql(3, "SELECT cents FROM jobs"), "500 700");
+}
+
+/// The planted bug publishes as Tidewater 0.4.1 did.
+#[test]
+fn a_move_that_was_published_unchecked_fails_older_writes_until_they_are_abandoned() {
+    for (sql, stray, harmless) in [
+        (
+            format!("{CONVERT} {DROP}"),
+            "UPDATE jobs SET price = 9",
+            "UPDATE jobs SET title = 1, price = price",
+        ),
+        (format!("{CONVERT} {DROP}"), "INSERT INTO jobs(price) VALUES (9)", "DELETE FROM jobs"),
+        (
+            format!("{COPY} DROP TABLE jobs"),
+            "INSERT INTO jobs(price) VALUES (9)",
+            "UPDATE jobs SET price = 1",
+        ),
+        (format!("{COPY} DROP TABLE jobs"), "DELETE FROM jobs", "INSERT INTO leads VALUES (1, 1)"),
+    ] {
+        let mut fleet = Fleet::new(JOBS);
+        fleet.sql(1, "INSERT INTO jobs(id, price) VALUES (1, 5)");
+        plant(Some("let-writes-stray"));
+        fleet.publish(&sql);
+        plant(None);
+        fleet.publish("DELETE FROM log");
+        assert!(fleet.try_sql(1, stray).unwrap_err().contains("--abandon-writes jobs"), "{stray}");
+        fleet.sql(1, harmless);
+        fleet.publish_abandoning("", "jobs");
+        fleet.sql(1, stray);
+    }
+}
