@@ -84,8 +84,12 @@ fn open() -> Connection {
     tidewater_sqlite::spill_rowids(&connection);
     tidewater_sqlite::guard_parents(&connection, &["t".into()]).unwrap();
     let (name, sql) = ("w".to_owned(), "CREATE TABLE w(k INT, v)".to_owned());
-    let declarations =
-        Declarations::new([(&name, &sql)].into_iter(), std::iter::empty(), Vec::new());
+    let declarations = Declarations::new(
+        [(&name, &sql)].into_iter(),
+        std::iter::empty(),
+        std::iter::empty(),
+        Vec::new(),
+    );
     declare(&connection, Some(&declarations)).unwrap();
     connection
 }
