@@ -1,14 +1,16 @@
-# A cascade into a dropped table skips the trigger that keeps its index (open)
+# A cascade into a dropped table skips the trigger that keeps its index
 
 - **Found by:** an independent tester, which was a model
 - **How it showed:** Older clients' searches found a deleted note, and their next inserts failed on its id.
 - **Cause:** Every client's delete cascades into a dropped table, but only clients that know the table have its triggers.
-- **Still open.** The entries stay until a client takes them out of the index.
+- **Fix:** Publishing refuses to drop such a table while a live version has it (`publish/cascades.rs`). A trigger that only adds to a log, or
+  writes the parent or the table's own copy, doesn't count.
+- **Data that it reached:** After a drop that 0.4.1 or earlier published, the entries stay until a client takes them out of the index.
 - **Tried and undone:** Writers that lack the table got those of its triggers that write only virtual tables, use no view and have no `RAISE`.
   A second tester, also a model, found two worse bugs in that. If a successor table keeps the index by now, the old trigger took live rows out of
   searches. If the release emptied a contentless index, its `'delete'` failed the newest version's deletes of a parent as corrupt.
 - **Wrong guesses:** That an index still mirrors a dropped table unless another has its name, and that a trigger with no `RAISE` can't fail.
   Any newer client may write the index itself, so the schemas don't tell whose an entry is. The try also missed a trigger that writes a plain table too.
-- **Tests:** `stop_old_clients_inserts_fail_after_a_cascade_skips_their_index` and `stop_old_clients_inserts_fail_if_the_index_trigger_also_counts` are
-  marked to fail. `wrong_dropped_tables_trigger_takes_live_rows_out_of_a_search` and `stop_parents_cannot_be_deleted_after_a_dropped_tables_index_is_emptied`
-  guard against the undone fix.
+- **Tests:** `stop_old_clients_inserts_fail_after_a_cascade_skips_their_index` and `stop_old_clients_inserts_fail_if_the_index_trigger_also_counts` now
+  meet the refusal. `wrong_dropped_tables_trigger_takes_live_rows_out_of_a_search` and `stop_parents_cannot_be_deleted_after_a_dropped_tables_index_is_emptied`
+  do too, and guarded against the undone fix.

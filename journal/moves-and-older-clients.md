@@ -1,0 +1,70 @@
+# Data that moves while older clients write
+
+## The problem
+
+After `ADD cents; UPDATE jobs SET cents = price * 100; DROP price`, a client of the earlier version could still set `price`. Its write was
+acknowledged, newer clients and analysts went on reading the old `cents`, and the write was dropped with that version. A copied table did the
+same, and so did the usual expand and contract, because the contracting release has to drop the triggers. Publishing refused this only if the
+copy took the original's name, and found copies by reading the SQL's text. A study of the known losses, by a model, ran all three on 0.4.1.
+
+## The decision
+
+- **A move is found from recorded effects** (`schema/src/departures.rs`). For each column of a live version that is out of use, `Flow` and
+  `Lineage` say which columns the later releases filled from it.
+- **SQLite says whether writes are passed on** (`lens/strays.rs`). Each kind of write is compiled under the older client's lens, and the
+  triggers that it fires must read the original and write each heir.
+- **One function serves publishing and serving.** Publishing refuses any stray write that is new. The lens refuses any that is left and not
+  abandoned, which covers the releases of 0.4.1 and earlier with no test of who published them. A plan records what it abandons.
+- **Triggers outlive the contract** (`lens/former_triggers.rs`). Older clients fire those that read what was dropped, and newer clients
+  those that pass writes back.
+
+| Option | Why not |
+| --- | --- |
+| Derive the triggers from the migration | A statement over all rows doesn't say what one row's write should do, as with `DISTINCT` or a join |
+| Only fail the older client's writes | Loses nothing, but turns a release into an outage that nobody was asked about |
+| Use `Move::all_between` as restores do | It follows values through columns that stay. After a sound contract, a later `SET tax = cents / 10` would be refused as a move of `price`. It also doubts every column that any trigger names |
+| Refuse only if the live version lacks the heir | A merge into a table that both versions know would pass |
+
+## What it costs
+
+The project has 7 histories that Alembic, Django, drizzle-kit and Prisma wrote, with 26 files. All publish with every version live, and
+**none needs an option**. Among the tests that were written by hand for other subjects, the restores' kit and about a dozen others publish real
+moves, and now abandon writes. Some refusals are cautious. A column counts as moved if a migration only chose rows by it
+(`UPDATE jobs SET state = 'void' WHERE legacy`), indexed it in a full-text table, or read it in a copy whose lineage is unknown.
+
+## Wrong guesses
+
+An independent tester, which was a model, found the first six.
+
+- **That passing writes on is enough.** After the contract, older clients read stale rows and saved them over newer writes, or took an id that
+  a newer client had used. So newer clients now fire the triggers that pass writes back. An
+  [earlier try](bugs/cascade-skips-a-dropped-tables-trigger.md) at giving them a dropped table's triggers had failed. These differ: they write only what was dropped.
+- **That a replaced trigger is on the same table.** A team makes its counting trigger again on the copy, and the row was counted twice.
+- **That any new trigger on the same column replaces the old.** That refused sound contracts. It now counts only for a running total.
+- **That triggers at the time of the drop are enough.** If they came a release after the copy, the writes in between were lost.
+- **That `coalesce(a, b)` in a rebuild reads only `a`,** and that only a table can take a table's name or its values. A view and an R*Tree can too.
+- **That a contract needs no cluster version.** It stores nothing new, but a node of 0.4.1 doesn't fire its triggers.
+- **That the order of former triggers doesn't matter.** SQLite fires the newest first, and a later table's insert trigger copies `new.cents`
+  before the former one has filled it. They now come before the newest version's in the schema.
+- **That `REPLACE` should keep every hidden column.** It kept a stale `cents`, so `WHEN new.cents IS NULL` never fired.
+- **That every refusal belongs at publishing.** Hardly any trigger passes on a change of primary key, so that write fails instead.
+- The seeded generator found that a table which is split and later merged made the splitting trigger look replaced.
+
+## What stays open
+
+- A copy with no triggers is a snapshot, as in SQLite. If a later release drops the original and retires the older versions, what they wrote
+  in between is dropped without a refusal. No live version can write then, and the manual says to copy again.
+- What a trigger's `WHEN` or `WHERE` lets through is not judged. A trigger that uses a view which the older version lacks passes nothing on.
+- With `--abandon-writes`, a withdrawal can give a child to another row with its parent's key. The design would have deleted `copied_keys` and
+  `seeded_keys` and tested nothing under that option. They stay, as they still catch a filtered copy, and a table of constants needs no option.
+
+## An upgrade that is put off
+
+`at_stake` listed the changes that hold an older write back, and missed a dropped unique index or `CHECK`, a redefined view or formula, and a
+read of `sqlite_sequence`. It now compares the two versions part by part, and any difference holds writes back unless the module lists it as
+commuting. The rules are worked out whenever a version is loaded, since earlier plans recorded too few.
+
+## Tests
+
+`versions/moves.rs`, and the case `promise_no_write_is_stranded_by_random_moves`, which catches the planted bugs `let-writes-stray` and
+`forget-former-triggers`.
