@@ -2,8 +2,11 @@
 
 import datetime
 import math
+import os
 import re
 import sqlite3
+import subprocess
+import sys
 import time
 import uuid
 from collections.abc import Iterator
@@ -333,3 +336,17 @@ def test_alembics_batch_mode_is_one_transaction(db: Database, fails_at: str | No
         migrate()
         assert db.values("SELECT name FROM pragma_table_info('jobs')") == ["id", "title"]
     assert db.values("SELECT title FROM visits JOIN jobs ON id = job") == ["Boiler"]
+
+
+def test_django_migrates_and_commits_each_atomic_block_wholly_or_not_at_all(db: Database) -> None:
+    # Django's settings belong to a process, so this runs in one of its own.
+    db.proxy.faults = [
+        Fault("COMMIT", is_delivered=True, times=3),
+        Fault("lost in transit", is_delivered=True),
+    ]
+    variables = {"PYTHONPATH": str(Path(tidewater.__file__).parents[1]), "TOKEN": db.token}
+    app = [sys.executable, str(Path(__file__).with_name("django_app.py"))]
+    subprocess.run([*app, f"{db.proxy.url}/db/{db.name}/"], env=os.environ | variables, check=True)
+    assert db.values("SELECT name FROM auth_group ORDER BY id") == ["100%", "kept", "afterwards"]
+    assert db.values("SELECT count(*) FROM auth_user_groups") == [1]
+    assert db.values("SELECT name FROM sqlite_schema WHERE name LIKE 'shop%'") == ["shop_price"]
