@@ -147,6 +147,52 @@ fn libsql_s_replicas_end_equal_to_the_home() {
     run("js", &["node", "--test", "js/sync.test.js"]);
 }
 
+/// Runs a file of `js/offline`, which tests `@tidewater/sync` as installed from its archive.
+fn run_offline(name: &str) {
+    run("sync", &["node", "--test", &format!("js/offline/{name}.test.js")]);
+}
+
+#[test]
+fn offline_writes_end_right_or_refused_or_rejected() {
+    run_offline("scenarios");
+}
+
+#[test]
+fn offline_writes_end_the_same_on_node_sqlite() {
+    install("sync");
+    // The install script puts a newer Node there if it finds micromamba.
+    let newer = repository().join("tests/clients/node_modules/.node/bin/node");
+    let node = if newer.exists() { newer.to_str().unwrap() } else { "node" };
+    let loads = Command::new(node)
+        .args(["--eval", "require('node:sqlite').StatementSync.prototype.columns.name"])
+        .output();
+    if !loads.unwrap().status.success() {
+        eprintln!("SKIPPED: node:sqlite needs Node 22.16 or later, or micromamba to install that");
+        return;
+    }
+    run("sync", &["TIDEWATER_DRIVER=node:sqlite", node, "--test", "js/offline/scenarios.test.js"]);
+}
+
+#[test]
+fn offline_files_outlast_backups_kills_and_updates() {
+    run_offline("files");
+}
+
+#[test]
+fn offline_transactions_are_applied_once_or_kept_in_seeded_runs() {
+    run_offline("seeded");
+}
+
+#[test]
+fn offline_files_adopt_those_of_turso() {
+    run_offline("adopt");
+}
+
+#[test]
+fn offline_examples_of_the_manual_run_in_node_and_chromium() {
+    run_offline("manual");
+}
+
 #[test]
 fn the_console_works_in_a_browser() {
     let files = ["js/console.test.js", "js/console-past.test.js", "js/console-restore.test.js"];

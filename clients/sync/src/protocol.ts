@@ -1,0 +1,59 @@
+// The messages of the sync protocol, which docs/sync-protocol.md in Tidewater's manual defines.
+
+export type Cell =
+  null | number | string | { int: string } | { real: string } | { text: string } | { blob: string };
+
+/** Values by their columns' ids. */
+export type Cells = Record<string, Cell>;
+
+export type Op =
+  | { op: "insert"; table: number; set: Cells }
+  | { op: "update"; table: number; key: Cell[]; set: Cells }
+  | { op: "delete"; table: number; key: Cell[] };
+
+export interface Table {
+  id: number;
+  name: string;
+  sql: string;
+  columns: { id: number; name: string }[];
+  key: number[];
+  key_is_rowid: boolean;
+  read_only: string | null;
+  indexes: string[];
+}
+
+export interface Schema {
+  version: number;
+  tables: Table[];
+  views: { name: string; sql: string }[];
+}
+
+export interface End {
+  type: "end";
+  database: string;
+  cursor: string;
+  marks: Record<string, number>;
+}
+
+export type Line =
+  | { type: "snapshot"; schema: Schema }
+  | { type: "delete"; table: number; keys: Cell[][] }
+  | { type: "rows"; table: number; rows: Cell[][] }
+  | { type: "error"; code: string; message: string }
+  | End;
+
+export interface Rejection {
+  code: string;
+  message: string;
+}
+
+export interface PushReply {
+  applied: number;
+  rejected: Rejection | null;
+}
+
+export const MAX_PUSH_TRANSACTIONS = 1000;
+export const MAX_PUSH_OPS = 100_000;
+/** A request may have 32 MiB, with what surrounds the operations. */
+export const MAX_OPS_BYTES = 31 << 20;
+export const MAX_ROW_BYTES = 8 << 20;

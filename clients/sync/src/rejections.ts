@@ -1,0 +1,64 @@
+// The transactions that the home has rejected, which the file keeps until the app deals with them.
+
+import { type Change, changesOf } from "./entry.js";
+import { SyncError } from "./errors.js";
+import type { File } from "./file.js";
+import { append, readEntry, rebase } from "./outbox.js";
+
+export interface Rejected {
+  id: number;
+  code: string;
+  message: string;
+  /** The schema version whose names `changes` has. */
+  version: number;
+  changes: Change[];
+}
+
+export async function list(file: File): Promise<Rejected[]> {
+  const sql = "SELECT id, code, message FROM _tidewater_rejected ORDER BY id";
+  const found = [];
+  for (const [id, code, message] of await file.rows<[number, string, string]>(sql)) {
+    const entry = await readEntry(file, "rejected", id);
+    found.push({ id, code, message, version: entry.version, changes: changesOf(entry) });
+  }
+  return found;
+}
+
+export function count(file: File): Promise<number> {
+  return file.value<number>("SELECT count(*) FROM _tidewater_rejected");
+}
+
+export async function throwIfAny(file: File): Promise<void> {
+  const first = await file.value("SELECT message FROM _tidewater_rejected ORDER BY id LIMIT 1");
+  if (first === undefined) return;
+  throw new SyncError(
+    "REJECTED",
+    `rejected() has ${await count(file)} of this file's transactions: call retry() or dismiss() for each. ` +
+      `The first was rejected because ${first}`,
+  );
+}
+
+export async function dismiss(file: File, id: number): Promise<void> {
+  if (!(await file.value("DELETE FROM _tidewater_rejected WHERE id = ? RETURNING 1", id))) {
+    throw notFound(id);
+  }
+}
+
+/**
+ * Puts a rejected transaction at the end of the outbox. Its new writer follows from its first stamp,
+ * and its `seq` counts the tries. So if a copy of the file retries it too, it is still applied once.
+ */
+export async function retry(file: File, id: number): Promise<void> {
+  const sql = "SELECT writer, seq FROM _tidewater_rejected WHERE id = ?";
+  const [[writer, seq] = []] = await file.rows<[string, number]>(sql, id);
+  if (writer === undefined || seq === undefined) throw notFound(id);
+  const stamp = writer.startsWith("retry-")
+    ? { writer, seq: seq + 1 }
+    : { writer: `retry-${writer}-${seq}`, seq: 1 };
+  await rebase(file, async () => append(file, stamp, await readEntry(file, "rejected", id)));
+  await dismiss(file, id);
+}
+
+function notFound(id: number): SyncError {
+  return new SyncError("NOT_FOUND", `rejected() has no transaction with the id ${id}`);
+}

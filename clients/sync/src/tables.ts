@@ -1,0 +1,50 @@
+// Replaces the file's synced tables with those of a snapshot.
+
+import { breaksConstraint } from "./errors.js";
+import type { File, LocalSchema } from "./file.js";
+import type { Schema } from "./protocol.js";
+import { quote } from "./sql.js";
+import { triggersOf } from "./triggers.js";
+
+/** Drops the synced tables and views, and makes the new tables with no rows or indexes. */
+export async function beginSnapshot(file: File, schema: Schema): Promise<LocalSchema> {
+  const old = await file.rows<string[]>(`SELECT type, name FROM sqlite_schema
+    WHERE type IN ('table', 'view') AND name NOT GLOB '_tidewater_*' AND name NOT GLOB 'sqlite_*'`);
+  for (const [type, name] of old) await file.driver.exec(`DROP ${type} ${quote(name)}`);
+  await file.rows("DELETE FROM _tidewater_undo");
+  const tables = [];
+  for (const table of schema.tables) {
+    await file.driver.exec(table.sql);
+    const key = await file.rows<string[]>(
+      `SELECT x.name, x.coll FROM pragma_index_list(?) AS l, pragma_index_xinfo(l.name) AS x
+       WHERE l.origin = 'pk' AND x.key`,
+      table.name,
+    );
+    const collationOf = (id: number) => {
+      const column = table.columns.find((it) => it.id === id);
+      return key.find(([name]) => name === column?.name)?.[1] ?? "BINARY";
+    };
+    tables.push({ ...table, collations: table.key.map(collationOf) });
+  }
+  return { ...schema, tables };
+}
+
+/** Makes the indexes, triggers and views, once the rows are in place. */
+export async function endSnapshot(file: File, schema: LocalSchema): Promise<void> {
+  for (const table of schema.tables) {
+    for (const index of table.indexes) {
+      // The rows may break a unique index that a later version has dropped.
+      await file.driver.exec(index).catch((error) => {
+        if (!breaksConstraint(error)) throw error;
+      });
+    }
+    await file.driver.exec(triggersOf(table).join(";"));
+  }
+  for (const view of schema.views) await file.driver.exec(view.sql);
+  for (const { name } of schema.views) {
+    // A view can't be read if it uses a virtual table, since those aren't synced.
+    const drop = () => file.driver.exec(`DROP VIEW ${quote(name)}`);
+    await file.driver.exec(`SELECT * FROM ${quote(name)} LIMIT 0`).catch(drop);
+  }
+  await file.storeSchema(schema);
+}

@@ -1,0 +1,106 @@
+// Runs an app's statements, and seals what they change in the same local transaction.
+
+import { checkLogSize, takeLog } from "./capture.js";
+import type { Result, Value } from "./driver.js";
+import { entryOf } from "./entry.js";
+import { SyncError, messageOf } from "./errors.js";
+import { type File, type LocalSchema, Mode } from "./file.js";
+import { type Stamp, append } from "./outbox.js";
+import { Queue } from "./queue.js";
+import { kindOf } from "./sql.js";
+import { REFUSAL } from "./triggers.js";
+
+/** A boolean is stored as 1 or 0. */
+export type Parameter = Value | boolean;
+export type Row = Record<string, Value>;
+
+/** What a database and a transaction have in common. */
+export abstract class Executor {
+  /** Runs one statement, and returns its columns' names and its rows as arrays. */
+  abstract executeRaw(sql: string, params?: readonly Parameter[]): Promise<Result>;
+
+  /** Runs one statement, and returns its rows. */
+  async execute<T = Row>(sql: string, params: readonly Parameter[] = []): Promise<T[]> {
+    const { columns, rows } = await this.executeRaw(sql, params);
+    return rows.map((row) => Object.fromEntries(columns.map((it, n) => [it, row[n]])) as T);
+  }
+}
+
+export class Transaction extends Executor {
+  private readonly file: File;
+  private readonly queue = new Queue();
+  private ended?: SyncError;
+
+  private constructor(file: File) {
+    super();
+    this.file = file;
+  }
+
+  /** @internal Lends the file to `work`, within a transaction that the caller has begun. */
+  static async lend<T>(file: File, work: (tx: Transaction) => T | Promise<T>): Promise<T> {
+    const tx = new Transaction(file);
+    const end = async () => {
+      const cause = tx.ended;
+      tx.ended = new SyncError(
+        "CLOSED",
+        "this transaction has ended: await each of its statements",
+      );
+      file.isLent = false;
+      return cause;
+    };
+    file.isLent = true;
+    let result: T;
+    try {
+      result = await work(tx);
+    } catch (error) {
+      await tx.queue.run(end);
+      throw error;
+    }
+    const rollback = await tx.queue.run(end);
+    if (rollback) throw rollback;
+    return result;
+  }
+
+  executeRaw(sql: string, params: readonly Parameter[] = []): Promise<Result> {
+    return this.queue.run(async () => {
+      if (this.ended) throw this.ended;
+      kindOf(sql);
+      try {
+        return await run(this.file, sql, params);
+      } catch (cause) {
+        // `OR ROLLBACK` or a full disk ends the transaction, which takes the mode back too.
+        const mode = await this.file.value("SELECT mode FROM _tidewater_state").catch(() => null);
+        const message = `SQLite rolled this transaction back: ${messageOf(cause)}`;
+        if (mode !== Mode.Capture) this.ended = new SyncError("ROLLED_BACK", message, { cause });
+        throw cause;
+      }
+    });
+  }
+}
+
+export async function run(file: File, sql: string, params: readonly Parameter[]): Promise<Result> {
+  try {
+    return await file.driver.all(sql, params.map(checked));
+  } catch (cause) {
+    const [, refusal] = messageOf(cause).split(REFUSAL);
+    throw refusal ? new SyncError("NOT_SYNCABLE", REFUSAL + refusal, { cause }) : cause;
+  }
+}
+
+/** Adds what the open transaction has changed to the outbox. Returns whether that is anything. */
+export async function seal(file: File, schema: LocalSchema, stamp: Stamp): Promise<boolean> {
+  await checkLogSize(file);
+  const ops = await takeLog(file, schema);
+  if (ops.length) await append(file, stamp, entryOf(schema.version, schema.tables, ops));
+  return ops.length > 0;
+}
+
+/** Libraries differ in what they make of any other value, and some store NULL in its place. */
+function checked(value: Parameter, n: number): Value {
+  if (typeof value === "boolean") return Number(value);
+  if (typeof value === "bigint" && BigInt.asIntN(64, value) === value) return value;
+  if (typeof value === "string" || typeof value === "number") return value;
+  if (value === null || value instanceof Uint8Array) return value;
+  const kinds = "null, a boolean, a number, a 64-bit bigint, a string or a Uint8Array";
+  throw new SyncError("BAD_REQUEST", `parameter ${n + 1} must be ${kinds}`);
+}
