@@ -4,9 +4,10 @@
 
 use crate::counterparts::{Counterparts, rowid_of, shared_key};
 use crate::file::OpenFile;
+use crate::moves::proof::{Side, keeps_values};
 use crate::moves::swaps::Swap;
 use crate::moves::{Shortfall, moves_between, shortfalls};
-use crate::namesakes::{Namesake, indexes_to_fill, name_in};
+use crate::namesakes::{Namesake, indexes_to_fill};
 use crate::rehearsals::Rehearsal;
 use crate::replays::{Doubts, Upgrades};
 use crate::routes::json::is_keyed_by_rowid;
@@ -14,17 +15,13 @@ use crate::stamps::is_stamp;
 use crate::{Shared, dropped, failed, tables};
 use rusqlite::{Connection, ErrorCode};
 use serde::Serialize;
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::hash::{BuildHasher, RandomState};
+use std::collections::{BTreeSet, HashMap};
 use tidewater_lake::Database;
 use tidewater_model::schema::{Column, ObjectKind, Table};
 use tidewater_model::{Code, ColumnId, Result, TableId, Value, ValueRef, Version};
 use tidewater_schema::sql::{cause, commas, mentions, quote};
 use tidewater_schema::{Effects, Failure, GivenRowids, Partings, from_sqlite};
 use tidewater_transfer::{each_row, select_values};
-
-/// Enough overwritten values to tell whether a release makes different ones alike.
-const REMEMBERED_VALUES: usize = 1 << 20;
 
 pub struct Carried {
     pub file: OpenFile,
@@ -65,7 +62,7 @@ pub struct TableReport {
     pub inserted: u64,
     pub updated: u64,
     pub deleted: u64,
-    /// It deletes rows, blanks values or makes different ones alike, so there is no way back.
+    /// It deletes rows, or overwrites values in a way that isn't proven to keep them.
     pub loses: bool,
     /// It deletes a row or replaces a value, whether or not that loses anything.
     #[serde(skip)]
@@ -557,11 +554,12 @@ impl TableReport {
         namesakes: &[[ColumnId; 2]],
     ) -> Result<u64> {
         let columns: Vec<_> = new.columns.iter().filter(|it| it.generated.is_none()).collect();
+        let in_old = |id: ColumnId| old.columns.iter().find(|it| it.id == id);
         let was = |column: &&Column| match namesakes.iter().find(|it| it[1] == column.id) {
-            Some(namesake) => name_in(old, namesake[0]),
-            None => name_in(old, column.id).filter(|_| old.id == new.id),
+            Some(namesake) => in_old(namesake[0]),
+            None => in_old(column.id).filter(|_| old.id == new.id),
         };
-        let old_names: Vec<_> = columns.iter().map(was).collect();
+        let old_columns: Vec<_> = columns.iter().map(was).collect();
         let select = format!(
             "SELECT {} FROM {}",
             commas(columns.iter().copied().map(name)),
@@ -569,26 +567,27 @@ impl TableReport {
         );
         let mut rows =
             Counterparts::new(before, (after, &select), [old, new], key).map_err(failed)?;
-        let selected = old_names.iter().map(|name| name.clone().unwrap_or("NULL".into()));
+        let selected = old_columns.iter().map(|it| it.map_or("NULL".into(), name));
         let all =
             select_values(&quote(&old.name), &Vec::from_iter(selected.chain(rows.old_key.clone())));
-        let (mut kept, mut overwritten) = (0, Overwritten::default());
+        let (mut kept, mut overwritten) = (0, BTreeSet::new());
         // A row that only got a new key is known by its other values.
         let is_value = |place: &usize| {
             let id = columns[*place].id;
-            old_names[*place].is_some()
+            old_columns[*place].is_some()
                 && !new.primary_key.contains(&id)
                 && !old.primary_key.contains(&id)
         };
-        let (values, hasher) =
-            (Vec::from_iter((0..columns.len()).filter(is_value)), RandomState::new());
-        let digest = |row: &[Value]| {
-            let mut bytes = Vec::new();
-            values.iter().for_each(|at| row[*at].as_ref().encode(&mut bytes));
-            hasher.hash_one(bytes)
-        };
-        let mut deleted = HashMap::<u64, u64>::new();
+        let values = Vec::from_iter((0..columns.len()).filter(is_value));
+        let digest =
+            |row: &[Value]| tidewater_transfer::digest(values.iter().map(|at| row[*at].as_ref()));
+        let (mut deleted, mut unpaired) = (HashMap::<u64, u64>::new(), HashMap::<u64, u64>::new());
+        // Without their key, rows that were numbered anew are compared with others.
+        let may_be_unpaired = key.is_empty() || old.primary_key != new.primary_key;
         each_row(before, &all, |was| {
+            if may_be_unpaired {
+                *unpaired.entry(digest(&was)).or_default() += 1;
+            }
             let (find, key) = rows.for_row(&was[columns.len()..]);
             let mut found = find.query(key).map_err(failed)?;
             let Some(now) = found.next().map_err(failed)? else {
@@ -599,28 +598,40 @@ impl TableReport {
             let mut differs = false;
             for (place, column) in columns.iter().enumerate() {
                 let (was, now) = (was[place].as_ref(), from_sqlite(now.get_ref_unwrap(place)));
-                if old_names[place].is_none() {
+                if old_columns[place].is_none() {
                     differs |= now != column.added_default.as_ref();
                 } else if was != now {
                     differs = true;
-                    self.overwrites |= was != ValueRef::Null;
-                    self.loses = self.loses || overwritten.loses(place, was, now);
-                } else {
-                    overwritten.keeps(place, was);
+                    overwritten.extend((was != ValueRef::Null).then_some(place));
                 }
             }
             (kept, self.updated) = (kept + 1, self.updated + u64::from(differs));
             Ok(())
         })?;
-        if !deleted.is_empty() && !values.is_empty() {
+        if !(values.is_empty() || deleted.is_empty() && overwritten.is_empty()) {
             each_row(after, &select, |row| {
-                deleted.entry(digest(&row)).and_modify(|count| *count = count.saturating_sub(1));
+                for rows in [&mut deleted, &mut unpaired] {
+                    rows.entry(digest(&row)).and_modify(|count| *count = count.saturating_sub(1));
+                }
                 Ok(())
             })?;
         }
-        // Rows that were numbered anew have been compared with others.
-        let is_paired = deleted.is_empty() && old.primary_key == new.primary_key;
-        self.loses |= is_paired && overwritten.meets_a_kept_value();
+        self.overwrites |= !overwritten.is_empty();
+        if may_be_unpaired && unpaired.values().all(|count| *count == 0) {
+            overwritten.retain(|at| !values.contains(at) && !key.is_empty());
+        }
+        let [old_key, new_key] = [old, new].map(|table| {
+            Vec::from_iter(key.iter().filter_map(|id| table.columns.iter().find(|it| it.id == *id)))
+        });
+        let lasting = (0..columns.len()).filter(|at| !overwritten.contains(at));
+        let lasting = Vec::from_iter(lasting.filter_map(|at| old_columns[at]));
+        for (was, column) in
+            overwritten.iter().filter_map(|at| Some((old_columns[*at]?, columns[*at])))
+        {
+            let old = Side { file: before, table: old, column: was, key: &old_key };
+            let new = Side { file: after, table: new, column, key: &new_key };
+            self.loses = self.loses || !keeps_values([old, new], &lasting, 0)?;
+        }
         self.drops_rows = deleted.values().any(|count| *count > 0);
         Ok(kept)
     }
@@ -650,45 +661,6 @@ fn blank_keys((file, table): (&Connection, &Table)) -> Result<u64> {
 
 fn name(column: &Column) -> String {
     quote(&column.name)
-}
-
-/// For each column and new value, the old value that it replaced. Both are kept as hashes.
-#[derive(Default)]
-struct Overwritten {
-    hasher: RandomState,
-    old_by_new: HashMap<u64, u64>,
-    /// The values that stayed as they were.
-    kept: HashSet<u64>,
-}
-
-impl Overwritten {
-    /// Whether the old value can no longer be told from the new one.
-    fn loses(&mut self, column: usize, old: ValueRef<'_>, new: ValueRef<'_>) -> bool {
-        if is_blank(new) || old == ValueRef::Null {
-            return !is_blank(old);
-        }
-        let [old, new] = [old, new].map(|value| self.hash(column, value));
-        if self.old_by_new.len() < REMEMBERED_VALUES {
-            self.old_by_new.entry(new).or_insert(old);
-        }
-        self.old_by_new.get(&new).is_some_and(|known| *known != old)
-    }
-
-    fn keeps(&mut self, column: usize, value: ValueRef<'_>) {
-        if self.kept.len() < REMEMBERED_VALUES {
-            self.kept.insert(self.hash(column, value));
-        }
-    }
-
-    fn meets_a_kept_value(&self) -> bool {
-        self.old_by_new.keys().any(|new| self.kept.contains(new))
-    }
-
-    fn hash(&self, column: usize, value: ValueRef<'_>) -> u64 {
-        let mut bytes = Vec::new();
-        value.encode(&mut bytes);
-        self.hasher.hash_one((column, bytes))
-    }
 }
 
 pub fn is_blank(value: ValueRef<'_>) -> bool {

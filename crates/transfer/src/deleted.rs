@@ -1,8 +1,8 @@
 //! Brings back deleted rows, and changes no row that is there now.
 //!
-//! A row is left out, and counted, if a newer one has taken its id or one of its unique values, if it
-//! breaks a newer `CHECK`, or if the row that it refers to will not be there. So is one with no key,
-//! if it may be there already.
+//! A row is left out, and counted, if a newer one has taken its key or one of its unique values, if it
+//! breaks a newer `CHECK`, or if the row that it refers to will not be there. So is one that may be
+//! there already, under another key or with none.
 
 use crate::batches::Inserts;
 use crate::contents;
@@ -12,7 +12,6 @@ use crate::search::Indexing;
 use crate::{Keys, Restore, Sink, Summary, TableSql, same_row, unreadable};
 use rusqlite::params_from_iter;
 use std::collections::HashMap;
-use std::hash::{DefaultHasher, Hasher};
 use tidewater_model::{Code, Result, Value};
 use tidewater_schema::to_sqlite;
 
@@ -105,27 +104,27 @@ impl Restore<'_> {
             }
             rows.note_key(differing, &row);
             let is_reused = self.since.is_reused(rows, &row);
-            let mut has_twin = false;
-            let is_missing = match rows.primary_key_of(&row) {
-                Some(key) if rows.identity != Identity::Id => {
-                    rows.with_key(self.current, &key)?.is_none()
+            let (is_missing, is_taken) = match rows.primary_key_of(&row) {
+                Some(key) => {
+                    let now = rows.with_key(self.current, &key)?;
+                    let is_there = now.as_ref().is_some_and(|it| {
+                        !is_reused || same_row(&it[rows.rowids()..], &row[rows.rowids()..])
+                    });
+                    (!is_there, now.is_some() || self.since.moved.contains_key(&rows.id_of(&row)))
                 }
-                Some(_) => in_place.is_none() || is_reused,
                 None => {
                     let twins = newcomers.get_mut(&digest(&row[1..])).filter(|count| **count > 0);
-                    has_twin = twins.filter(|_| is_reused).map(|count| *count -= 1).is_some();
+                    let has_twin = twins.filter(|_| is_reused).map(|count| *count -= 1).is_some();
                     // Where all rowids have changed, the twin is the row itself.
-                    let has_moved = has_twin && self.since.renumbered.contains(&rows.name);
-                    (in_place.is_none() || is_reused) && !has_moved
+                    let has_moved = has_twin && self.since.renumbered.contains_key(&rows.name);
+                    let may_be_there =
+                        in_place.is_some() && self.since.in_doubt.contains(&rows.id_of(&row));
+                    ((in_place.is_none() || is_reused) && !has_moved, has_twin || may_be_there)
                 }
             };
             if is_missing {
                 rows.note_key(&mut deleted.missing, &row);
-                let may_be_there = rows.primary_key_of(&row).is_none()
-                    && rows.is_among(&self.since.in_doubt, &row);
-                let is_taken =
-                    (rows.identity == Identity::Id || may_be_there) && in_place.is_some();
-                if is_taken || has_twin {
+                if is_taken {
                     rows.note_key(&mut deleted.left_out, &row);
                 }
             }
@@ -199,7 +198,9 @@ impl Restore<'_> {
                     return Ok(());
                 }
                 let key = rows.sql.key_of(&row);
+                summary.returned.insert(rows.id_of(&row));
                 if is_taken {
+                    summary.renumbered.insert(rows.name.clone());
                     row[0] = Value::Null;
                 }
                 summary.weigh(&row, true);
@@ -246,8 +247,5 @@ fn blames_the_row(error: &rusqlite::Error) -> bool {
 }
 
 fn digest(values: &[Value]) -> u64 {
-    let (mut bytes, mut hasher) = (Vec::new(), DefaultHasher::new());
-    values.iter().for_each(|value| value.as_ref().encode(&mut bytes));
-    hasher.write(&bytes);
-    hasher.finish()
+    crate::digest(values.iter().map(Value::as_ref))
 }

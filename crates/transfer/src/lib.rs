@@ -28,11 +28,13 @@ pub use fill::{Origin, fill};
 pub use keys::Keys;
 pub use like::{computed_by_like, copied_columns, may_clash};
 pub use restore::{Restore, Scope};
-pub use since::Since;
+pub use search::content_of;
+pub use since::{RowId, Since};
 pub use stale::Formulas;
 pub use summary::{Difference, Summary, TableSummary};
 pub use table::{TableSql, select_values};
 
+use std::hash::{DefaultHasher, Hasher};
 use tidewater_model::sql::Statement;
 use tidewater_model::{Code, Error, Result, Value, ValueRef};
 
@@ -53,6 +55,13 @@ pub fn is_same(one: ValueRef<'_>, other: ValueRef<'_>) -> bool {
         (ValueRef::Real(one), ValueRef::Real(other)) => one.to_bits() == other.to_bits(),
         _ => one == other,
     }
+}
+
+pub fn digest<'a>(values: impl IntoIterator<Item = ValueRef<'a>>) -> u64 {
+    let (mut bytes, mut hasher) = (Vec::new(), DefaultHasher::new());
+    values.into_iter().for_each(|value| value.encode(&mut bytes));
+    hasher.write(&bytes);
+    hasher.finish()
 }
 
 /// For rows of one shape.

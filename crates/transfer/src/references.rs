@@ -4,7 +4,7 @@
 //! break: a reference that was broken at the moment, or is broken now, is not its concern.
 
 use crate::contents::{self, first_row};
-use crate::rows::{ComparedTable, Identity};
+use crate::rows::ComparedTable;
 use crate::{Restore, is_same, same_row, unreadable};
 use rusqlite::{Connection, OptionalExtension};
 use tidewater_model::{Code, Result, Value, Version};
@@ -32,8 +32,6 @@ pub struct Reference {
 pub struct Parent {
     pub rows: ComparedTable,
     by_reference: String,
-    /// Whether it is referred to by an id, which another row may take.
-    is_by_id: bool,
     /// Whether a key or an index makes those columns unique, as SQLite demands of a parent.
     is_unique: bool,
 }
@@ -57,7 +55,6 @@ impl Parent {
         };
         let Some(to) = to.filter(|to| to.len() == key.len()) else { return Ok(None) };
         let by_reference = rows.sql.select_where(to.iter().map(|it| quote(it)));
-        let is_by_id = rows.identity == Identity::Id && own_key.iter().all(|id| to.contains(id));
         let sql = "SELECT i.name, c.name FROM temp.pragma_index_list(?) i, temp.pragma_index_info(i.name) c
                    WHERE i.\"unique\" AND NOT i.partial ORDER BY 1";
         let read = || file.prepare(sql)?.query_map([&name], |row| row.try_into())?.collect();
@@ -68,7 +65,7 @@ impl Parent {
         };
         let is_unique =
             to == own_key || indexed.map_err(unreadable)?.chunk_by(|a, b| a.0 == b.0).any(is_it);
-        Ok(Some(Self { rows, by_reference, is_by_id, is_unique }))
+        Ok(Some(Self { rows, by_reference, is_unique }))
     }
 }
 
@@ -76,7 +73,7 @@ impl Parent {
 pub struct Parents {
     pub then: Option<Vec<Value>>,
     has_one_now: bool,
-    /// The one that it has now only took the other's id.
+    /// The one that it has now only took the other's key.
     is_stranger: bool,
     /// Whether it needs one, though it had none by that key.
     is_needed: bool,
@@ -196,14 +193,20 @@ impl Reference {
         let (then, now) = (find(&self.then, restore.wanted)?, find(&self.now, restore.current)?);
         let is_stranger =
             match (self.then.as_ref().zip(then.as_ref()), self.now.as_ref().zip(now.as_ref())) {
-                (Some((old, was)), Some((new, is))) if old.is_by_id && new.is_by_id => {
+                (Some((Parent { rows: old, .. }, was)), Some((Parent { rows: new, .. }, is))) => {
                     let differs = |(name, value): (&String, &Value)| {
-                        let place = new.rows.columns.iter().position(|it| it == name);
-                        place.is_some_and(|at| !is_same(value.as_ref(), is[1 + at].as_ref()))
+                        let place = new.columns.iter().position(|it| it == name);
+                        place.is_some_and(|at| {
+                            !is_same(value.as_ref(), is[new.rowids() + at].as_ref())
+                        })
                     };
-                    restore.since.is_reused(&old.rows, was)
-                        && old.rows.columns.iter().zip(&was[1..]).any(differs)
+                    let [then, now] = [old.id_of(was), new.id_of(is)];
+                    let is_kept = then == now && !restore.since.is_reused(new, is);
+                    !(is_kept || restore.since.moved.get(&then) == Some(&now))
+                        && old.columns.iter().zip(&was[old.rowids()..]).any(differs)
                 }
+                // The parent had another name at the moment.
+                (None, Some((new, is))) => restore.since.reused.contains(&new.rows.id_of(is)),
                 _ => false,
             };
         let is_needed = self.is_new && values.is_some_and(|values| !values.contains(&Value::Null));

@@ -7,7 +7,7 @@ use crate::checks::has_new_check;
 use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
 use crate::references::shown;
 use crate::rows::ComparedTable;
-use crate::search::{check_contentless, is_followed, is_over, rebuild_indexes};
+use crate::search::{content_of, is_followed, is_over, rebuild_indexes};
 use crate::{Keys, Since, Sink, Summary, TableSql, TableSummary, bare};
 use rusqlite::Connection;
 use tidewater_model::schema::is_sync_table;
@@ -91,11 +91,6 @@ impl Restore<'_> {
             true => is_followed(index, table, both),
             false => self.scope.has(&index.name) || (is_over(index, table) && stays(index, both)),
         };
-        if !self.scope.is_everything() {
-            // A table that goes back whole has the moment's triggers afterwards.
-            let left = if self.scope.only_deleted { both[0] } else { both[1] };
-            check_contentless(both[0], left, summary)?;
-        }
         rebuild_indexes(both[0], summary, &is_kept, sink)
     }
 
@@ -213,7 +208,8 @@ impl Restore<'_> {
         sink: Sink<'_>,
     ) -> Result<()> {
         let mut tables = Vec::new();
-        for object in then.iter().filter(|it| it.lists_rows(then)) {
+        let follows = |it: &Object| self.since.followers.contains(it.owner());
+        for object in then.iter().filter(|it| it.lists_rows(then) && !follows(it)) {
             let is_there = now.iter().any(|it| it.has_rows() && it.name == object.name);
             let was = ComparedTable::new(self.wanted, &object.name)?;
             // The unique values that count are today's.
@@ -272,6 +268,52 @@ impl Restore<'_> {
             )));
         }
         indexings.iter().try_for_each(|(rows, it)| self.index_again(rows, (&deleted, it), sink))
+    }
+
+    /// Follows a plan, and makes some entries of a virtual table as they were. It returns false if the
+    /// table doesn't keep its entries' values.
+    pub fn put_back_entries(
+        &self,
+        index: &str,
+        rowids: &[i64],
+        summary: &mut Summary,
+        sink: Sink<'_>,
+    ) -> Result<bool> {
+        let then = restorable(self.wanted)?;
+        let list = then.iter().find(|it| it.owner() == index && it.lists_rows(&then));
+        let Some(list) = list.filter(|_| content_of(self.wanted, index) == Ok(None)) else {
+            return Ok(false);
+        };
+        let rows =
+            ComparedTable::new(self.wanted, if list.is_of_tree() { index } else { &list.name })?;
+        let into = if list.is_of_tree() {
+            Some(rows.sql.clone())
+        } else {
+            self.documents_of(list, &rows)?
+        };
+        let Some(into) = into else { return Ok(false) };
+        let left_out = summary.tables.pop_if(|it| it.table == index).map_or(0, |it| it.left_out);
+        summary.tables.push(TableSummary { table: index.into(), left_out, ..rows.summary() });
+        for key in rowids.iter().map(|it| vec![Value::Integer(*it)]) {
+            let (now, then) =
+                (rows.in_place_of(self.current, &key)?, rows.in_place_of(self.wanted, &key)?);
+            if now == then {
+                continue;
+            }
+            summary.note(now.as_deref(), then.as_deref(), self.listed);
+            summary.weigh(then.as_ref().unwrap_or(&key), true);
+            if now.is_some() {
+                sink(Statement::new(into.delete_rowids(1), key))?;
+            }
+            if let Some(row) = then {
+                sink(Statement::new(
+                    into.insert(1, "ABORT"),
+                    row[rows.sql.width() - into.width()..].into(),
+                ))?;
+            }
+        }
+        summary.tables.pop_if(|it| it.changed() + it.left_out == 0);
+        Ok(true)
     }
 
     /// The full-text table that takes the rows of this shadow table, if they are its documents.

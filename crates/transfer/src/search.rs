@@ -17,6 +17,14 @@ pub fn is_over(index: &Object, table: &str) -> bool {
     index.option("content").is_some_and(|content| content.eq_ignore_ascii_case(table))
 }
 
+/// A full-text table's `content` option, which is empty if it is contentless.
+pub fn content_of(file: &Connection, index: &str) -> Result<Option<String>> {
+    Ok(contents::objects(file)?
+        .iter()
+        .find(|it| it.name == index)
+        .and_then(|it| it.option("content")))
+}
+
 /// A step of an insert trigger that adds to an index.
 struct Addition<'a> {
     tokens: Tokens<'a>,
@@ -179,31 +187,6 @@ impl Restore<'_> {
         }
         Ok(Indexing { wanted: self.wanted, steps })
     }
-}
-
-/// Refuses to change rows whose triggers take them out of a contentless index by their values. That
-/// index doesn't go back with them, and is corrupted by a `'delete'` of other values than it has.
-pub fn check_contentless(all: &[Object], left: &[Object], summary: &Summary) -> Result<()> {
-    let is_changed = |table: &str| {
-        summary.tables.iter().any(|it| it.changed() > 0 && it.table.eq_ignore_ascii_case(table))
-    };
-    for index in all.iter().filter(|it| is_over(it, "")) {
-        let deletes = |trigger: &&Object| {
-            let tokens = Tokens::new(&trigger.sql);
-            tokens.all().any(|at| tokens.is(at, "INTO") && tokens.names(at + 1, &index.name))
-                && tokens.all().any(|at| tokens.is(at, "'delete'"))
-        };
-        let mut triggers = left.iter().filter(|it| it.kind == "trigger" && is_changed(&it.table));
-        if let Some(Object { table, .. }) = triggers.find(deletes) {
-            return Err(Code::Conflict.error(format!(
-                "triggers on {table} keep the contentless index {}, which can't go back with only \
-                 some rows, so nothing was changed: restore the whole database, or insert the rows \
-                 from a fork",
-                index.name
-            )));
-        }
-    }
-    Ok(())
 }
 
 /// Rebuilds each index whose content may have changed, unless it `is_kept` in step with that table.

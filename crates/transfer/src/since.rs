@@ -1,19 +1,44 @@
 //! What the history between a restore's two files tells, and the files themselves can't.
 
-use crate::Keys;
-use crate::rows::ComparedTable;
-use std::collections::{BTreeMap, BTreeSet};
-use tidewater_model::Value;
+use crate::digest;
+use crate::keys::borrowed;
+use crate::rows::{ComparedTable, Identity};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use tidewater_model::{Value, ValueRef};
 use tidewater_schema::DroppedKey;
+
+/// A digest of what a row is known by: its primary key, or its rowid if it has none or a NULL in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RowId(u64);
+
+impl RowId {
+    pub fn new(table: &str, rowid: ValueRef<'_>, key: &[ValueRef<'_>]) -> Self {
+        let has_key = !key.is_empty() && !key.contains(&ValueRef::Null);
+        let key = if has_key { key } else { &[ValueRef::Null, rowid] };
+        Self(digest([ValueRef::Text(table.as_bytes())].iter().chain(key).copied()))
+    }
+}
+
+impl ComparedTable {
+    pub(crate) fn id_of(&self, row: &[Value]) -> RowId {
+        let key = self.primary_key_of(row).unwrap_or_default();
+        RowId::new(&self.name, row[0].as_ref(), &borrowed(&key))
+    }
+}
 
 #[derive(Default)]
 pub struct Since {
-    /// The rowids whose rows were deleted, and that have been given to other rows.
-    pub reused: Keys,
-    /// Those of them whose rows may only have been updated, in the time that a reseed stands for.
-    pub in_doubt: Keys,
-    /// The tables that were made again or numbered anew, so that any rowid may be another row's.
-    pub renumbered: BTreeSet<String>,
+    /// The keys that stand for other rows than they did.
+    pub reused: HashSet<RowId>,
+    /// The keys whose rows may only have been updated, in the time that a reseed stands for.
+    pub in_doubt: HashSet<RowId>,
+    /// The keys whose rows may live on under others, with those.
+    pub moved: HashMap<RowId, RowId>,
+    /// The tables that were made again or numbered anew, so that any rowid may be another row's. Each
+    /// says whether its other keys have been followed.
+    pub renumbered: BTreeMap<String, bool>,
+    /// The virtual tables that triggers keep. Their entries go back only with the rows that made them.
+    pub followers: BTreeSet<String>,
     /// The highest that each `AUTOINCREMENT` counter has been, by the name that its table had then, in lower case.
     pub counters: BTreeMap<String, i64>,
     /// For each table, its columns that have been renamed: the name that each had then, and has now.
@@ -35,6 +60,8 @@ impl Since {
     }
 
     pub(crate) fn is_reused(&self, rows: &ComparedTable, row: &[Value]) -> bool {
-        self.renumbered.contains(&rows.name) || rows.is_among(&self.reused, row)
+        let is_by_rowid = rows.identity == Identity::Id || rows.primary_key_of(row).is_none();
+        self.renumbered.get(&rows.name).is_some_and(|is_followed| is_by_rowid || !is_followed)
+            || self.reused.contains(&rows.id_of(row))
     }
 }

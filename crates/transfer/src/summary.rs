@@ -1,7 +1,8 @@
 //! What a restore does, as its user sees it: rows are known by their primary key.
 
-use crate::Keys;
 use crate::batches::payload;
+use crate::{Keys, RowId};
+use std::collections::{BTreeSet, HashSet};
 use tidewater_model::Value;
 
 /// A summary stops listing rows once they take this many bytes.
@@ -17,6 +18,10 @@ pub struct Summary {
     pub tables: Vec<TableSummary>,
     /// The rows that differ as they are stored, in the tables that are not made anew.
     pub keys: Keys,
+    /// The deleted rows that come back, if only those are restored.
+    pub returned: HashSet<RowId>,
+    /// The tables in which one of those gets another rowid.
+    pub renumbered: BTreeSet<String>,
     /// Whether it writes anything. It may, with no row to show, if only rowids differ.
     pub writes: bool,
     /// The least that the transaction can weigh. A new row counts as a change, and again as pages.

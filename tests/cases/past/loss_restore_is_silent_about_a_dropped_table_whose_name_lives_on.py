@@ -29,7 +29,7 @@ with workspace() as first:
     for (name, table), releases in WAYS.items():
         w = Workspace(first.c, SCHEMA, name)
         w.write("INSERT INTO notes VALUES ('call back')", "INSERT INTO docs VALUES ('boiler')")
-        w.write("INSERT INTO jobs VALUES (4)")
+        w.write("INSERT INTO jobs VALUES (4), (5)")
         then = w.moment()
         for sql in [f"DROP TABLE {table};"] if "--control" in sys.argv else releases:
             w.publish(sql, retire_before=w.version + 1)

@@ -4,6 +4,7 @@
 
 import sys
 
+from doubts_kit import insist
 from harness import finish
 from schemas_kit import rebuild, workspace
 
@@ -18,6 +19,9 @@ with workspace(f"CREATE TABLE rates{RATES % ''}; CREATE TABLE jobs(title);") as 
     copy = rebuild("rates", RATES % "NOT NULL", "kind, zone, cost")
     w.publish(copy + "UPDATE rates SET cost = cost * 100;")
     w.write("DELETE FROM jobs")
-    w.restore_or_fail(then)
+    [release] = w.restore(then, preview=True)["releases"]
+    assert release["tables"][0]["deleted"] == 0, release
+    # One value doesn't show that the conversion keeps them all.
+    insist(w.c, w.name, then, option="--with-release 2")
     got = w.rows("SELECT title, cost FROM jobs, rates WHERE zone IS NULL")
     finish(got == [["boiler", 4000]], f"expected the job and the rate, got {got}")

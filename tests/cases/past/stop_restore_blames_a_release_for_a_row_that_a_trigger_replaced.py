@@ -2,6 +2,7 @@
 
 # The row gets another rowid. A cascade that changes a row's key must not count as a delete either.
 
+from doubts_kit import insist
 from harness import finish
 from schemas_kit import workspace
 
@@ -18,6 +19,8 @@ with workspace("CREATE TABLE jobs(id INTEGER PRIMARY KEY, code TEXT UNIQUE);") a
     then = w.moment()
     w.publish("UPDATE jobs SET code = upper(code);")
     w.write("DELETE FROM codes")
-    w.restore_or_fail(then)
+    [release] = w.restore(then, preview=True)["releases"]
+    assert all(it["deleted"] == 0 for it in release["tables"]), release
+    insist(w.c, w.name, then, option="--with-release 2")
     got = w.rows("SELECT tag, code FROM codes NATURAL JOIN tags ORDER BY code")
     finish(got == [["open", "A"], ["done", "B"]], f"expected both codes, got {got}")

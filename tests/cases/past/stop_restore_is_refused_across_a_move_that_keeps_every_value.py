@@ -54,6 +54,8 @@ SOUND = {
         rebuild("invoices", "(id INTEGER PRIMARY KEY, cents, paid)", "id, cents", "id, cost * 100")
     ],
 }
+# Their values can't be shown to arrive, so the restore may ask first.
+UNPROVEN = ["converted", "split-by-row", "normalised", "column-normalised"]
 
 
 def contents(w: Workspace) -> list[Rows | str]:
@@ -68,7 +70,9 @@ def check(name: str, retires: bool) -> str | None:
     try:
         w.restore(then)
     except Failure as failure:
-        return f"{w.name}: {failure}"
+        if name not in UNPROVEN or "`--with-release 2`" not in failure.message:
+            return f"{w.name}: {failure}"
+        w.restore(then, with_releases=[2])
     return None if contents(w) == upgraded else f"{w.name}: {contents(w)}"
 
 

@@ -4,6 +4,7 @@
 
 import sys
 
+from doubts_kit import insist
 from harness import finish
 from schemas_kit import workspace
 
@@ -26,7 +27,9 @@ with workspace(SCHEMA) as w:
     then = w.moment()
     w.publish(("" if "--control" in sys.argv else CLEAN) + RELEASE)
     w.write("DELETE FROM jobs")
-    w.restore_or_fail(then, only_deleted=True, without_releases=[2])
+    # The jobs come back with their old costs, while both totals keep the release's.
+    option = "--accept follows:customers --accept follows:totals"
+    insist(w.c, w.name, then, "--only-deleted", "--without-release", 2, option=option)
     jobs, totals = w.rows("SELECT id FROM jobs"), w.rows("SELECT * FROM totals WHERE name = 'jobs'")
     finish(
         jobs == [[1], [2]] and len(totals) == 1,

@@ -9,6 +9,7 @@ version 2 left, and not with what version 3 deleted. Earlier builds fail even th
 With --control no note is added.
 """
 
+from doubts_kit import insist
 from harness import Rows, cluster, finish
 from rollouts_kit import IS_CONTROL, Shop
 
@@ -21,7 +22,7 @@ with cluster() as c:
         shop.write("acme", "UPDATE jobs SET note = 'seen'")
     shop.publish("DELETE FROM jobs WHERE id = 1")
     assert shop.upgrades("acme")
-    for version in (3, 2):
-        c.cli("db", "restore", "acme", "--undo-upgrade", version).check_returncode()
+    c.cli("db", "restore", "acme", "--undo-upgrade", 3).check_returncode()
+    insist(c, "acme", "--undo-upgrade", 2, option="--accept saved")
     prices: Rows = c.rows("acme", "SELECT price FROM jobs ORDER BY id")
 finish(prices == [[100], [200]], f"the prices were 100 and 200, and are now {prices}")

@@ -5,6 +5,7 @@ Cause: `Outflow::parts` counts any read.
 With --control the column stays.
 """
 
+from doubts_kit import insist
 from harness import Rows, cluster, finish
 from rollouts_kit import IS_CONTROL, Shop
 
@@ -31,6 +32,6 @@ with cluster() as c:
             abandon_writes=["jobs.legacy"],
         )
         assert shop.upgrades("acme")
-    done = c.cli("db", "restore", "acme", "--undo-upgrade", 2)
+    said = insist(c, "acme", "--undo-upgrade", 2, option="--accept later:3")
     rows: Rows = c.rows("acme", "SELECT count(*) FROM jobs WHERE state='void'")
-finish(rows == [[0]], f"expected [[0]], got {rows}: {(done.stdout + done.stderr)!r}")
+finish(rows == [[0]], f"expected [[0]], got {rows}: {said!r}")

@@ -8,6 +8,7 @@ for a stranger, and reads no changes of a table in between.
 With --control nothing is copied.
 """
 
+from doubts_kit import insist
 from edge_kit import Stream
 from harness import Rows, cluster, finish
 from rollouts_kit import IS_CONTROL, Shop
@@ -63,7 +64,7 @@ with cluster() as c:
         assert c.rows("release/schema/3", "SELECT zip FROM cust") == [["0123"]]
     notes: dict[str, Rows] = {}
     for db in [*WAYS, "release"]:
-        done = c.cli("db", "restore", db, "--undo-upgrade", 2)
-        assert done.returncode == 0, done.stderr
+        doubt = "later:3" if db == "release" else "later:cust"
+        insist(c, db, "--undo-upgrade", 2, option=f"--accept {doubt}")
         notes[db] = c.rows(db, "SELECT * FROM notes")
 finish(all(it == [[1, 1, 1]] for it in notes.values()), f"the notes are {notes}")

@@ -6,6 +6,7 @@ Cause: `Work::new` counts the id as reused, since the release's seed differs fro
 With --control no client renames the seeded row.
 """
 
+from doubts_kit import insist
 from harness import Rows, cluster, finish
 from rollouts_kit import IS_CONTROL, Shop
 
@@ -20,9 +21,9 @@ with cluster() as c:
         shop.write("acme", "UPDATE teams SET name = 'Plumbers'")
     shop.publish("DROP TABLE jobs; DROP TABLE teams;" + SCHEMA)
     assert shop.upgrades("acme")
-    done = c.cli("db", "restore", "acme", "--undo-upgrade", 2)
+    first = insist(c, "acme", "--undo-upgrade", 2, option="--accept later:2")
     again = c.cli("db", "restore", "acme", "--undo-upgrade", 2)
     teams: Rows = c.rows("acme", "SELECT * FROM teams")
     jobs: Rows = c.rows("acme", "SELECT count(*) FROM jobs")
-said: str = " ".join((done.stdout + done.stderr + again.stderr).replace("─", "").split())
+said: str = " ".join((first + again.stderr).replace("─", "").split())
 finish(jobs == [[3]], f"expected 3 jobs, got {jobs} beside {teams} after two undos: {said}")

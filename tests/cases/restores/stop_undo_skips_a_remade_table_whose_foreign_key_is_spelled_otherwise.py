@@ -5,6 +5,7 @@ Cause: `wiped::Definition` compares the clauses word by word.
 With --control the key is spelled as before.
 """
 
+from doubts_kit import insist
 from harness import Rows, cluster, finish
 from rollouts_kit import IS_CONTROL, Shop
 
@@ -18,6 +19,6 @@ with cluster() as c:
     shop.write("acme", "INSERT INTO cust VALUES (1, 'Ann')", "INSERT INTO jobs VALUES (1, 50, 1)")
     shop.publish("DROP TABLE jobs;" + (JOBS if IS_CONTROL else AS_A_TOOL_WRITES_IT))
     assert shop.upgrades("acme")
-    done = c.cli("db", "restore", "acme", "--undo-upgrade", 2)
+    said = insist(c, "acme", "--undo-upgrade", 2, option="--accept later:2")
     rows: Rows = c.rows("acme", "SELECT * FROM jobs")
-finish(rows == [[1, 50, 1]], f"expected [[1, 50, 1]], got {rows}: {(done.stdout + done.stderr)!r}")
+finish(rows == [[1, 50, 1]], f"expected [[1, 50, 1]], got {rows}: {said!r}")

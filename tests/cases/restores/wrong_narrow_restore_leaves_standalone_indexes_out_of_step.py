@@ -1,7 +1,10 @@
 """A narrow restore leaves an index out of step, if triggers keep it and it has no `content` table.
 
 Promise: C5. Each kind of index is restored in each narrow way, and must then list the rows that are there.
+A refusal passes if it names a follower and changes nothing. The tables that it names can then go back together.
 """
+
+import re
 
 from harness import Rows, cluster, finish
 from rollouts_kit import Shop, moment
@@ -59,7 +62,13 @@ with cluster() as c:
         shop.write(db, "INSERT INTO jobs VALUES ('e', 'roof job', 5)")
         shop.write(db, "INSERT INTO sites VALUES ('s', 'mill')")
         done = c.cli("db", "restore", db, before, *options)
-        assert done.returncode == 0, done.stderr
+        if done.returncode != 0:
+            assert "--accept follows:bare" in done.stderr, done.stderr
+            assert c.rows(db, "SELECT id FROM jobs ORDER BY 1") == [["a"], ["e"]]
+            named = [*re.findall(r"--table (\w+)", done.stderr), "sites", "tags"]
+            c.cli(
+                "db", "restore", db, before, *(f"--table={it}" for it in named)
+            ).check_returncode()
         for index, source in PAIRS.items():
             has, wanted = (c.rows(db, f"SELECT {it} ORDER BY 1") for it in (index, source))
             if has != wanted:

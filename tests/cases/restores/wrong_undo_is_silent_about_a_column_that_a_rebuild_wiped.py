@@ -8,9 +8,10 @@ Promise: ST7: it puts back the cells that a version changed, and "lists what it 
 Cause: crates/history/src/routes/restore/undo/table.rs pairs columns only by id, and doesn't ask namesakes.rs. The
 note on added columns needs a filled value.
 
-With --control an UPDATE blanks the column. A refusal passes, and so does any mention of the column.
+With --control an UPDATE blanks the column.
 """
 
+from doubts_kit import insist
 from harness import Rows, cluster, finish
 from rollouts_kit import IS_CONTROL, Shop
 
@@ -23,8 +24,6 @@ with cluster() as c:
     shop.write("acme", "INSERT INTO jobs VALUES (1, 'Pump', 50)")
     shop.publish_or_pass("UPDATE jobs SET cost = NULL;" if IS_CONTROL else REBUILD)
     assert shop.upgrades("acme")
-    done = c.cli("db", "restore", "--app", "shop", "--undo-upgrade", 2)
+    said = insist(c, "acme", "--undo-upgrade", 2, option="--accept later:2")
     rows: Rows = c.rows("acme", "SELECT cost FROM jobs")
-said: str = " ".join((done.stdout + done.stderr).split())
-holds: bool = rows == [[50]] or "cost" in said or "CONFLICT" in said
-finish(holds, f"the undo said {said!r}, and the cost is {rows}")
+finish(rows == [[50]], f"the undo said {said!r}, and the cost is {rows}")

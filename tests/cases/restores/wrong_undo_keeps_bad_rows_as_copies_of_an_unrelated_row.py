@@ -9,6 +9,7 @@ Cause: `copies_of` in crates/history/src/routes/restore/undo/moved.rs takes all 
 With --control no job is added.
 """
 
+from doubts_kit import insist
 from harness import Rows, cluster, finish
 from rollouts_kit import IS_CONTROL, Shop
 
@@ -24,6 +25,6 @@ with cluster() as c:
     assert shop.upgrades("acme")
     if not IS_CONTROL:
         shop.write("acme", "INSERT INTO jobs(state) VALUES ('new')")
-    c.cli("db", "restore", "acme", "--undo-upgrade", 2).check_returncode()
+    insist(c, "acme", "--undo-upgrade", 2, option="--accept partly")
     fees: Rows = c.rows("acme", "SELECT job, amount FROM fees")
 finish(not fees, f"after the undo these fees remain: {fees}")

@@ -29,7 +29,9 @@ with cluster() as c, ThreadPoolExecutor(8) as pool:
     undo = ["db", "restore", "--app", "shop", "--undo-upgrade", "2"]
     team.says(" ".join(undo), "schema", "rollout", "shop", "--withdraw")
     everywhere("INSERT INTO jobs VALUES (3, 'hose', 300)")
-    team.run(*undo)
+    # The new titles were saved beside the wrong prices, which nobody chose.
+    team.says("--accept saved", *undo, "--preview")
+    team.run(*undo, "--accept", "saved")
 
     right = [[1, "new pump", 700], [2, "valve", 2500], [3, "hose", 300]]
     expect("the rows", everywhere("SELECT * FROM jobs"), dict.fromkeys(NAMES, right))

@@ -1,5 +1,6 @@
 """A fork or restore blames a retype for orphans, though the next release gives them their parents back."""
 
+from doubts_kit import insist
 from harness import finish
 from schemas_kit import workspace
 
@@ -17,6 +18,6 @@ with workspace(FIRST) as w:
     w.publish("ALTER TABLE sites ALTER COLUMN id TO id INT")
     w.upgrade()
     w.c.cli("db", "create", "copy", "--region", w.c.region, "--from", f"acme@{before}")
-    w.restore(before)
+    insist(w.c, w.name, before, option="--with-release 2")
     got = [w.c.rows("copy/schema/3", READ), w.rows(READ)]
     finish(got == [[["007", 2, 0]]] * 2, f"the fork and the restored database have {got}")

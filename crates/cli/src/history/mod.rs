@@ -48,6 +48,9 @@ pub enum Command {
         /// Go ahead in spite of this doubt, which a preview or a refusal has named. May be repeated
         #[arg(long, value_name = "DOUBT")]
         accept: Vec<String>,
+        /// With --undo-upgrade: leave and list the rows that clients have saved since
+        #[arg(long, requires = "undo_upgrade")]
+        keep_saved: bool,
         /// Bring back only deleted rows, and leave every other row as it is
         #[arg(long)]
         only_deleted: bool,
@@ -118,6 +121,7 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
             preview,
             table,
             accept,
+            keep_saved,
             only_deleted,
             without_release,
             with_release,
@@ -125,7 +129,7 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
         } => {
             let mut body = json!({
                 "preview": preview, "table": Some(&table).filter(|it| !it.is_empty()), "limit": limit,
-                "accept": accept, "only_deleted": only_deleted,
+                "accept": accept, "keep_saved": keep_saved, "only_deleted": only_deleted,
                 "without_releases": without_release, "with_releases": with_release,
             });
             if let Some(version) = undo_upgrade {

@@ -91,8 +91,9 @@ pub fn restore(db: &str, reply: &Value, only: &[String], only_deleted: bool) -> 
         lines.extend(changes["left_out"].as_u64().map(|rows| {
             format!(
                 "{name}: {} left out. A deleted row stays out if a newer one has its key, a \
-                 unique value or, with no key, all its values, if it breaks a newer CHECK, if the row \
-                 that it refers to is gone, or if only an index held it.",
+                 unique value or, with no key, all its values, if it may only have got another key, \
+                 if it breaks a newer CHECK, if the row that it refers to is gone, or if only an \
+                 index held it.",
                 count(rows, "row")
             )
         }));
@@ -103,6 +104,10 @@ pub fn restore(db: &str, reply: &Value, only: &[String], only_deleted: bool) -> 
     } else if reply["applied"] == true {
         let before = table::text(&reply["current"]["moment"]);
         let is_plain = |name: &str| name.chars().all(|sign| sign.is_alphanumeric() || sign == '_');
+        // Undoing it must not take away what is written to other tables meanwhile.
+        let written = list(&reply["tables"]).iter().filter(|it| !counts(it).is_empty());
+        let written = Vec::from_iter(written.map(|it| table::text(&it["table"])));
+        let only = if only_deleted { &written } else { only };
         let narrow = String::from_iter(only.iter().map(|name| match is_plain(name) {
             true => format!(" --table {name}"),
             false => format!(" --table '{}'", name.replace('\'', r"'\''")),

@@ -1,8 +1,8 @@
 //! Checks that the values of a [`Move`] have [arrived](arrival) in the tables that they were copied to.
 
 mod arrival;
+pub mod proof;
 pub mod swaps;
-mod values;
 
 pub use arrival::{Shortfall, shortfalls};
 

@@ -10,7 +10,7 @@ use crate::plan::{Action, Merge, Plan};
 use crate::sql::copy::{CopyStatement, Source};
 use crate::sql::insert::Insert;
 use crate::sql::tokens::Span;
-use crate::sql::{Tokens, mentioned, target};
+use crate::sql::{Tokens, mentioned};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::schema::{AppVersion, ObjectKind, Schema, Table};
 use tidewater_model::{ColumnId, Result, TableId, Version};
@@ -21,8 +21,6 @@ type Inputs = Option<BTreeSet<ColumnId>>;
 #[derive(Debug, Default)]
 pub struct Lineage {
     inputs: BTreeMap<(TableId, ColumnId), Inputs>,
-    /// The tables into which the source's triggers insert a deleted row's values, other than its key.
-    archives: BTreeSet<TableId>,
 }
 
 impl Lineage {
@@ -51,7 +49,6 @@ impl Lineage {
             stage.merge.iter().for_each(|merge| self.merge(merge));
             if with_triggers {
                 self.doubt_triggers(&stage.schema, source);
-                self.archives.extend(archives(&stage.schema, source));
             }
             for step in &stage.steps {
                 if let Action::Run { sql, .. } = &step.action {
@@ -65,10 +62,6 @@ impl Lineage {
     /// All that a written column may be computed from, if that is known.
     pub fn inputs(&self, table: TableId, column: ColumnId) -> Option<&BTreeSet<ColumnId>> {
         self.inputs.get(&(table, column))?.as_ref()
-    }
-
-    pub fn is_archive(&self, table: TableId) -> bool {
-        self.archives.contains(&table)
     }
 
     /// Whether another column of the source may be computed from this one.
@@ -156,25 +149,6 @@ impl Effects {
         }
         reached
     }
-}
-
-fn archives(schema: &Schema, source: TableId) -> Vec<TableId> {
-    let (Some(table), mut found) = (schema.table(source), Vec::new()) else { return Vec::new() };
-    let triggers = schema.objects.iter().filter(|it| it.kind == ObjectKind::Trigger);
-    for trigger in triggers.filter(|it| target(&it.sql).eq_ignore_ascii_case(&table.name)) {
-        let tokens = Tokens::new(&trigger.sql);
-        if !tokens.until(0, |at| tokens.is(at, "ON")).any(|at| tokens.is(at, "DELETE")) {
-            continue;
-        }
-        let is_value = |at: usize| {
-            let column = named(table, &tokens.name(at + 2));
-            tokens.names(at, "old") && column.is_some_and(|it| !table.primary_key.contains(&it.id))
-        };
-        let inserts = tokens.all().filter_map(|at| Insert::at(&tokens, at));
-        let copies = inserts.filter(|it| it.source.clone().any(is_value));
-        found.extend(copies.filter_map(|it| Some(schema.table_named(&it.table)?.id)));
-    }
-    found
 }
 
 fn written_table(tokens: &Tokens) -> Option<String> {

@@ -13,6 +13,7 @@ mod lineage;
 mod rehearsal;
 mod rules;
 mod triggered;
+mod undoing;
 mod unsettled;
 
 pub use access::{Access, Tables, Touch};
@@ -66,25 +67,6 @@ impl Effects {
     /// Whether it may write to the table in any way.
     pub fn writes(&self, table: TableId) -> bool {
         self.statements.iter().any(|it| it.all.writes(table))
-    }
-
-    /// Whether a statement, with its triggers, may both read one table and write the other.
-    pub fn passes_on(&self, [from, to]: [TableId; 2]) -> bool {
-        self.statements.iter().any(|it| it.all.sources.contains(&from) && it.all.writes(to))
-    }
-
-    /// Whether the rows that it removes from the first table are gone before they could reach the second.
-    pub fn removes_first(&self, [from, to]: [TableId; 2]) -> bool {
-        let last = self.statements.iter().rposition(|it| it.all.removes.contains(&from));
-        let Some(last) = last.filter(|_| !self.copies(from)) else { return false };
-        let mut holders = BTreeSet::new();
-        for (at, Effect { all, .. }) in self.statements.iter().enumerate() {
-            if (at <= last && all.sources.contains(&from)) || !all.sources.is_disjoint(&holders) {
-                let updated = all.updates.iter().map(|it| &it.0);
-                holders.extend(all.inserts.iter().chain(updated).copied().filter(|it| *it != from));
-            }
-        }
-        !holders.contains(&to)
     }
 
     /// Whether it may read the column.

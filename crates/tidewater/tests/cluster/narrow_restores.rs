@@ -117,6 +117,103 @@ fn an_index_gets_back_only_what_its_triggers_or_its_app_had_put_in_it() {
 }
 
 #[test]
+fn the_entries_of_an_index_go_back_with_their_rows_and_no_others_do() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let view = "CREATE VIEW entries AS SELECT * FROM found;
+        CREATE TRIGGER put INSTEAD OF INSERT ON entries BEGIN INSERT INTO found VALUES (new.id, new.low, new.high); END;";
+    for (kind, module, view, into) in [
+        ("five", "fts5", "", "found"),
+        ("four", "fts4", "", "found"),
+        ("tree", "rtree_i32", "", "found"),
+        ("view", "fts5", view, "entries"),
+    ] {
+        let add = format!("INSERT INTO {into} VALUES (new.id, new.size, new.size);");
+        let remove = "DELETE FROM found WHERE id = old.id;";
+        let triggers = ["jobs", "sites"].map(|it| {
+            format!(
+                "CREATE TABLE {it}(id INTEGER PRIMARY KEY, size INT);
+                 CREATE TRIGGER {it}_i AFTER INSERT ON {it} BEGIN {add} END;
+                 CREATE TRIGGER {it}_d AFTER DELETE ON {it} BEGIN {remove} END;
+                 CREATE TRIGGER {it}_u AFTER UPDATE ON {it} BEGIN {remove} {add} END;"
+            )
+        });
+        let before = format!(
+            "CREATE VIRTUAL TABLE found USING {module}(id, low, high); {view} {}
+             INSERT INTO jobs VALUES (1, 10), (2, 20), (3, 30); INSERT INTO sites VALUES (7, 70)",
+            triggers.concat()
+        );
+        let after = "DELETE FROM jobs WHERE id = 1; INSERT INTO sites VALUES (8, 80);
+            UPDATE jobs SET size = 21 WHERE id = 2; INSERT INTO jobs VALUES (4, 40)";
+        for (way, mut body, jobs) in [
+            ("table", json!({"table": "jobs"}), "10,20,30"),
+            ("rows", json!({"only_deleted": true}), "10,21,30,40"),
+        ] {
+            let db = format!("{kind}-{way}");
+            body["at"] = json!(workspace(&client, &db, &before, &Vec::from_iter(after.split(';'))));
+            restore(&client, &db, body).unwrap();
+            let read = "SELECT (SELECT group_concat(size) FROM jobs), group_concat(low ORDER BY id) FROM found";
+            assert_eq!(
+                client.sql(&db, read).unwrap(),
+                json!([[jobs, format!("{jobs},70,80")]]),
+                "{db}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_follower_that_cannot_go_back_with_the_rows_is_a_doubt() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let tables = |action: &str| {
+        format!(
+            "CREATE TABLE sites(id INTEGER PRIMARY KEY, total INT); CREATE TABLE log(what);
+             CREATE TABLE jobs(id INTEGER PRIMARY KEY, site REFERENCES sites ON UPDATE CASCADE ON DELETE {action});
+             INSERT INTO sites VALUES (1, 1), (2, 1); INSERT INTO jobs VALUES (1, 1), (2, 2);"
+        )
+    };
+    let trigger = |event: &str, body: &str| {
+        format!("CREATE TRIGGER on_{event} AFTER {event} ON jobs BEGIN {body}; END;")
+    };
+    let count =
+        |event, change| trigger(event, &format!("UPDATE sites SET total = total {change}.site"));
+    let counted = tables("CASCADE")
+        + &count("delete", "- 1 WHERE id = old")
+        + &count("insert", "+ 1 WHERE id = new");
+    let logged = tables("CASCADE") + &trigger("update", "INSERT INTO log VALUES (1)");
+    let (site, job) = ("DELETE FROM sites WHERE id = 1", "DELETE FROM jobs WHERE id = 1");
+    let (deleted, of) = (json!({"only_deleted": true}), |tables: &[&str]| json!({"table": tables}));
+    let together = "BEGIN; UPDATE sites SET total = 5; UPDATE jobs SET site = 2; COMMIT";
+    let late = trigger("delete", "INSERT INTO log VALUES (1)");
+    for (n, (before, after, mut body, doubt)) in [
+        (tables("CASCADE"), site.into(), deleted.clone(), None),
+        (tables("CASCADE"), site.into(), of(&["sites", "jobs"]), None),
+        (tables("CASCADE"), together.into(), of(&["sites"]), None),
+        (tables("CASCADE"), site.into(), of(&["sites"]), Some("jobs")),
+        (tables("SET NULL"), site.into(), deleted.clone(), Some("jobs")),
+        (tables("CASCADE"), format!("{job}; {late}"), deleted.clone(), Some("log")),
+        (logged, job.into(), deleted.clone(), None),
+        (counted.clone(), site.into(), deleted.clone(), None),
+        (counted.clone(), job.into(), of(&["sites", "jobs"]), None),
+        (counted.clone(), job.into(), of(&["sites"]), Some("sites")),
+        (counted, format!("{site}; INSERT INTO jobs VALUES (1, 2)"), deleted, Some("sites")),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let db = format!("case-{n}");
+        body["at"] = json!(workspace(&client, &db, &before, &[&after]));
+        if let Some(name) = doubt.map(|it| format!("follows:{it}")) {
+            let refusal = restore(&client, &db, body.clone()).expect_err(&db);
+            assert!(refusal.message.contains(&format!("`--accept {name}`")), "{db}: {refusal}");
+            body["accept"] = json!([name]);
+        }
+        assert_eq!(restore(&client, &db, body).expect(&db)["applied"], true, "{db}");
+    }
+}
+
+#[test]
 fn a_counter_outlasts_its_table() {
     let cluster = cluster(1);
     let client = cluster.client();

@@ -3,6 +3,7 @@
 use crate::support::*;
 use serde_json::{Value, json};
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use tidewater_dev::{Client, Cluster, Failure};
 
 const PRICES: &str = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, price INTEGER, note TEXT)";
@@ -51,10 +52,36 @@ impl Workspace {
         self.client.patiently(|it| it.post(&path, body.clone()))
     }
 
-    /// Gives each row that is left as its table and key, and sees that a repeat changes nothing.
     fn undo(&self, version: u32) -> Value {
-        let [first, again] =
-            [(); 2].map(|()| self.restore(json!({"undo_upgrade": version})).unwrap());
+        self.undo_despite(version, &[])
+    }
+
+    /// The names of an undo's doubts. If it has any, it must be refused.
+    fn doubts(&self, mut body: Value) -> Vec<String> {
+        let real = body.clone();
+        body["preview"] = json!(true);
+        let preview = self.restore(body.clone()).unwrap();
+        let names = preview["doubts"].as_array().unwrap().iter();
+        let names = BTreeSet::from_iter(names.map(|it| it["name"].as_str().unwrap().to_owned()));
+        for name in &names {
+            let refusal = self.restore(real.clone()).unwrap_err();
+            assert!(
+                refusal.code == "CONFLICT" && refusal.message.contains(&format!("--accept {name}"))
+            );
+            assert_eq!(
+                self.restore(body.clone()).unwrap()["current"]["lsn"],
+                preview["current"]["lsn"]
+            );
+        }
+        names.into_iter().collect()
+    }
+
+    /// Gives each row that is left as its table and key, and sees that a repeat changes nothing.
+    fn undo_despite(&self, version: u32, accept: &[&str]) -> Value {
+        let doubts = self.doubts(json!({"undo_upgrade": version}));
+        assert!(doubts.iter().all(|it| accept.contains(&it.as_str())), "{}: {doubts:?}", self.name);
+        let first = self.restore(json!({"undo_upgrade": version, "accept": accept})).unwrap();
+        let again = self.restore(json!({"undo_upgrade": version})).unwrap();
         assert_eq!((&again["applied"], left(&again)), (&json!(false), left(&first)), "{again}");
         assert_eq!(self.read("PRAGMA integrity_check"), json!([["ok"]]));
         assert_eq!(self.read("PRAGMA foreign_key_check"), json!([]));
@@ -98,7 +125,7 @@ fn only_cells_that_nobody_has_written_since_go_back() {
     assert_eq!(preview["left"][0]["rows"][0], listed);
 
     let stay = json!([["jobs", 2], ["jobs", 3], ["jobs", 4], ["jobs", 7]]);
-    assert_eq!(it.undo(2), stay);
+    assert_eq!(it.undo_despite(2, &["saved"]), stay);
     let mended = json!([
         [1, 150, "later"],
         [2, 9, null],
@@ -153,14 +180,21 @@ fn rows_that_triggers_and_cascades_changed_go_back_unless_a_foreign_key_would_br
     let it = Workspace::new(&cluster, "acme", schema, rows);
     it.release("DELETE FROM sites WHERE id > 1; INSERT INTO kinds VALUES ('used'), ('unused')");
     it.write("INSERT INTO sites(name) VALUES ('new'); INSERT INTO visits VALUES ('vn', 2, 'used')");
-    // The log has the only copy of the site that can't go back.
-    let left = json!([["sites", 2], ["log", 4], ["kinds", "used"], ["visits", "vb"], ["mine", 1]]);
-    assert_eq!(it.undo(2), left);
+    // The log may have the only copy of the site that can't go back.
+    let left = json!([
+        ["sites", 2],
+        ["log", 4],
+        ["log", 5],
+        ["kinds", "used"],
+        ["visits", "vb"],
+        ["mine", 1]
+    ]);
+    assert_eq!(it.undo_despite(2, &["partly"]), left);
     let visits = "SELECT code, name FROM visits JOIN sites ON id = site ORDER BY 1";
     assert_eq!(it.read(visits), json!([["va", "a"], ["vc", "c"], ["vn", "new"]]));
     assert_eq!(it.read("SELECT * FROM kinds"), json!([["used"]]));
     assert_eq!(it.read("SELECT * FROM mine"), json!([[null], [3]]));
-    assert_eq!(it.read("SELECT group_concat(what, '') FROM log"), json!([["+a+b+c-b+new"]]));
+    assert_eq!(it.read("SELECT group_concat(what, '') FROM log"), json!([["+a+b+c-b-c+new"]]));
 }
 
 #[test]
@@ -219,8 +253,8 @@ fn it_follows_renames_rebuilds_and_retypes_and_keeps_what_the_version_added() {
     );
     let notes =
         it.restore(json!({"undo_upgrade": 2, "preview": true})).unwrap()["notes"].to_string();
-    assert!(notes.contains("added orders.tax") && notes.contains("Version 3 changed"), "{notes}");
-    assert_eq!(it.undo(2), json!([["orders", 2]]));
+    assert!(notes.contains("added orders.tax"), "{notes}");
+    assert_eq!(it.undo_despite(2, &["saved"]), json!([["orders", 2]]));
     let expected = json!([["n", 1, 1, 150, 0], ["n", 2, 2, "free", 0], ["n", 3, 3, 350, 1]]);
     assert_eq!(it.read("SELECT * FROM orders"), expected);
 }
@@ -266,7 +300,11 @@ fn a_row_that_has_moved_to_anothers_key_does_not_get_its_values() {
             UPDATE jobs SET id = -id WHERE id IN (3, 4); UPDATE jobs SET id = 7 + id WHERE id < 0;
             UPDATE OR REPLACE jobs SET id = 5 WHERE id = 6; REPLACE INTO jobs VALUES (7, 0); COMMIT";
         it.client.script(name, script).unwrap();
-        assert_eq!(it.undo(2), Value::from_iter((1..=6).map(|id| json!(["jobs", id]))), "{name}");
+        assert_eq!(
+            it.undo_despite(2, &["saved"]),
+            Value::from_iter((1..=6).map(|id| json!(["jobs", id]))),
+            "{name}"
+        );
         assert_eq!(
             it.read("SELECT * FROM jobs WHERE price ORDER BY 1"),
             json!([[7, 750], [8, 850]])
@@ -282,15 +320,15 @@ fn the_copy_of_a_moved_row_stays_if_the_row_cannot_go_back() {
     let by_trigger =
         "CREATE TRIGGER t AFTER DELETE ON jobs BEGIN INSERT INTO old VALUES (old.title); END";
     for (name, copy, kept) in [
-        ("plain", "INSERT INTO old SELECT title FROM jobs", "a"),
+        ("plain", "INSERT INTO old SELECT title FROM jobs", "a,b"),
         ("converted", "INSERT INTO old SELECT upper(title) FROM jobs", "A,B"),
-        ("cells", "UPDATE old SET what = (SELECT title FROM jobs WHERE id = old.rowid)", "a"),
-        ("trigger", by_trigger, "a"),
+        ("cells", "UPDATE old SET what = (SELECT title FROM jobs WHERE id = old.rowid)", "a,b"),
+        ("trigger", by_trigger, "a,b"),
     ] {
         let it = Workspace::new(&cluster, name, schema, rows);
         it.release(&format!("{copy}; DELETE FROM jobs"));
         it.write("INSERT INTO jobs(title) VALUES ('new')");
-        it.undo(2);
+        it.undo_despite(2, &["partly"]);
         assert_eq!(it.read("SELECT title FROM jobs"), json!([["new"], ["b"]]), "{name}");
         assert_eq!(it.read("SELECT group_concat(what) FROM old"), json!([[kept]]), "{name}");
     }
@@ -307,27 +345,31 @@ fn a_copy_stays_if_it_was_converted_or_merged_or_its_table_is_undone_alone() {
     let all =
         "SELECT group_concat(title) FROM (SELECT title FROM jobs UNION ALL SELECT * FROM old)";
     for (name, copy, kept) in [
-        ("logged", logged, "a,new,c,lost b"),
-        ("chance", &logged.replace("'lost ' || old.title", "'plan b'"), "a,new,c"),
+        ("logged", logged, "a,new,c,lost b,lost c"),
+        ("chance", &logged.replace("'lost ' || old.title", "'plan b'"), "a,new,c,plan b,plan b"),
         ("cell", "UPDATE old SET what = (SELECT upper(title) FROM jobs WHERE id = 2)", "a,new,c,B"),
         (
             "merged",
             "UPDATE jobs SET title = (SELECT group_concat(title, '+') FROM jobs) WHERE id = 1",
             "a+b+c,new,c",
         ),
-        ("unrelated", "INSERT INTO old SELECT id FROM jobs WHERE title != 'b'", "a,new,c"),
-        ("partly", "INSERT INTO old SELECT id FROM jobs", "a,new,c,2"),
+        ("unrelated", "INSERT INTO old SELECT id FROM jobs WHERE title != 'b'", "a,new,c,1,3"),
+        ("partly", "INSERT INTO old SELECT id FROM jobs", "a,new,c,1,2,3"),
     ] {
         let it = Workspace::new(&cluster, name, schema, rows);
         it.release(&format!("{copy}; DELETE FROM jobs WHERE id > 1"));
         it.write("INSERT INTO jobs(title) VALUES ('new')");
-        it.undo(2);
+        it.undo_despite(2, &["partly"]);
         assert_eq!(it.read(all), json!([[kept]]), "{name}");
     }
     let it = Workspace::new(&cluster, "alone", schema, rows);
     it.release("INSERT INTO old SELECT title FROM jobs; DELETE FROM jobs");
-    for (table, kept) in [("old", "a,b,c"), ("jobs", "a,b,c,a,b,c"), ("old", "a,b,c")] {
-        it.restore(json!({"undo_upgrade": 2, "table": table})).unwrap();
+    let both = json!(["old", "jobs"]);
+    for (table, kept) in [(json!("old"), "a,b,c"), (json!("jobs"), "a,b,c,a,b,c"), (both, "a,b,c")]
+    {
+        let doubts = it.doubts(json!({"undo_upgrade": 2, "table": table}));
+        assert_eq!(doubts == ["partly"], table == "jobs", "{table}: {doubts:?}");
+        it.restore(json!({"undo_upgrade": 2, "table": table, "accept": doubts})).unwrap();
         assert_eq!(it.read(all), json!([[kept]]), "{table}");
     }
 }
@@ -358,7 +400,8 @@ fn what_was_wiped_goes_back_and_what_came_from_a_dropped_column_stays() {
     ] {
         let it = Workspace::new(&cluster, name, PRICES, "INSERT INTO jobs VALUES (1, 500, '7')");
         it.release(&release);
-        assert_eq!(it.undo(2).as_array().unwrap().len(), left, "{name}");
+        let accept = &["later:2"][..usize::from(["forgot", "column", "table"].contains(&name))];
+        assert_eq!(it.undo_despite(2, accept).as_array().unwrap().len(), left, "{name}");
         assert_eq!(it.read("SELECT price FROM jobs"), json!([[price]]), "{name}");
     }
 }
@@ -381,7 +424,7 @@ fn a_remade_column_gets_the_old_values_only_if_it_is_defined_alike() {
         it.release(&format!(
             "ALTER TABLE jobs DROP {column}; ALTER TABLE jobs ADD {column} {definition}"
         ));
-        it.undo(2);
+        it.undo_despite(2, &["later:2"]);
         assert_eq!(it.read(&format!("SELECT {column} FROM jobs")), json!([[value]]), "{name}");
     }
 }
@@ -414,7 +457,7 @@ fn the_old_values_of_what_was_made_anew_are_listed_unless_they_are_there() {
         let rows = "INSERT INTO jobs VALUES (1, 5, 'open'), (2, 6, NULL)";
         let it = Workspace::new(&cluster, name, PRICES, rows);
         it.release(&release);
-        let reply = it.restore(json!({"undo_upgrade": 2})).unwrap();
+        let reply = it.restore(json!({"undo_upgrade": 2, "accept": ["later:2"]})).unwrap();
         let tables = reply["left"].as_array().unwrap().iter();
         let rows = tables.flat_map(|table| table["rows"].as_array().unwrap());
         assert_eq!(
@@ -426,19 +469,19 @@ fn the_old_values_of_what_was_made_anew_are_listed_unless_they_are_there() {
 }
 
 #[test]
-fn it_says_so_if_a_client_may_have_chosen_a_value_that_goes_back() {
+fn it_asks_if_a_client_may_have_chosen_a_value_that_goes_back() {
     let cluster = cluster(1);
-    let it = Workspace::new(&cluster, "acme", PRICES, &jobs(2));
+    let it = Workspace::new(&cluster, "acme", PRICES, &jobs(3));
     it.release("UPDATE jobs SET price = 0");
-    for (write, notes) in [("price = 7 WHERE id = 1", 0), ("price = 0 WHERE id = 2", 1)] {
+    for (write, doubts) in
+        [("price = 7 WHERE id = 1", &[][..]), ("price = 0 WHERE id = 2", &["saved"])]
+    {
         it.write(&format!("UPDATE jobs SET {write}"));
-        let reply = it.restore(json!({"undo_upgrade": 2, "preview": true})).unwrap();
-        assert_eq!(
-            reply["notes"].to_string().matches("saved rows of jobs").count(),
-            notes,
-            "{reply}"
-        );
+        assert_eq!(it.doubts(json!({"undo_upgrade": 2})), doubts);
     }
+    let reply = it.restore(json!({"undo_upgrade": 2, "keep_saved": true})).unwrap();
+    assert_eq!(left(&reply), json!([["jobs", 1], ["jobs", 2]]));
+    assert_eq!(it.read("SELECT price FROM jobs"), json!([[7], [0], [350]]));
 }
 
 #[test]
@@ -489,19 +532,20 @@ fn a_row_goes_back_to_a_table_that_was_remade_since_only_if_its_parent_is_there(
         "CREATE TABLE aside AS SELECT * FROM sites; {remake}
          INSERT INTO sites SELECT * FROM aside; DROP TABLE aside"
     );
-    let parents_after = |name, releases: &[&String]| {
+    let remade = |name, releases: &[&String]| {
         let it = Workspace::new(&cluster, name, &schema, rows);
         it.release("DELETE FROM jobs");
         releases.iter().for_each(|sql| it.release(sql));
         it.release("ALTER TABLE sites RENAME TO places");
         it.write("INSERT INTO places(name) VALUES ('yard')");
-        it.undo(2);
-        it.read("SELECT name FROM jobs JOIN places ON places.id = site")
+        it
     };
-    assert_eq!(parents_after("copied", &[&copy]), json!([["dock"]]));
+    let it = remade("copied", &[&copy]);
+    it.undo_despite(2, &["later:3"]);
+    assert_eq!(it.read("SELECT name FROM jobs JOIN places ON places.id = site"), json!([["dock"]]));
     for (name, releases) in [("twice", [&remake, &remake]), ("both", [&remake, &copy])] {
-        let found = parents_after(name, &releases);
-        crate::open_bug::fails_with("yard", || assert_eq!(found, json!([]), "{name}"));
+        let doubts = remade(name, &releases).doubts(json!({"undo_upgrade": 2}));
+        assert!(doubts.iter().any(|it| it.starts_with("later:")), "{name}: {doubts:?}");
     }
 }
 
@@ -532,11 +576,7 @@ fn a_row_gets_no_stranger_in_an_own_table_that_was_remade_since() {
     let it = Workspace::new(&cluster, "acme", PRICES, &rows);
     it.release("DELETE FROM jobs");
     it.write(&format!("DROP TABLE vans; {vans}, (2, 'green')"));
-    let left = it.undo(2);
-    crate::open_bug::fails_with("green", || {
-        assert_eq!(it.read("SELECT name FROM trips JOIN vans ON id = van"), json!([["red"]]));
-        assert_eq!(left, json!([["trips", 2]]));
-    });
+    assert_eq!(it.doubts(json!({"undo_upgrade": 2})), ["later:vans"]);
 }
 
 #[test]
@@ -547,8 +587,8 @@ fn releases_are_undone_in_turn_but_for_what_a_client_wrote() {
     it.write("UPDATE jobs SET price = 9 WHERE id = 1; UPDATE jobs SET price = 1 WHERE id = 1");
     it.release("UPDATE jobs SET price = price * 100; DELETE FROM jobs WHERE id = 4");
     it.write("UPDATE jobs SET price = 2 WHERE id = 2; UPDATE jobs SET note = 'n' WHERE id = 3");
-    it.undo(3);
-    assert_eq!(it.undo(2), json!([["jobs", 1], ["jobs", 2]]));
+    it.undo_despite(3, &["saved"]);
+    assert_eq!(it.undo_despite(2, &["saved", "later:3"]), json!([["jobs", 1], ["jobs", 2]]));
     assert_eq!(it.read("SELECT price FROM jobs"), json!([[1], [2], [350], [450]]));
 }
 
@@ -569,11 +609,11 @@ fn a_search_index_that_triggers_keep_follows_the_rows() {
     let it = Workspace::new(&cluster, "acme", &schema, rows);
     it.release("UPDATE jobs SET note = 'oops'");
     it.write("UPDATE jobs SET note = 'valve' WHERE id = 2");
-    assert_eq!(it.undo(2), json!([["jobs", 2]]));
+    assert_eq!(it.undo_despite(2, &["partly"]), json!([["jobs", 2], ["log", 1], ["log", 2]]));
     let found = ["pump", "valve", "oops"]
         .map(|word| it.read(&format!("SELECT rowid FROM words('{word}')")));
     assert_eq!(found, [json!([[1]]), json!([[2]]), json!([])]);
-    assert_eq!(it.read("SELECT * FROM log"), json!([["valve"]]));
+    assert_eq!(it.read("SELECT * FROM log"), json!([["oops"], ["oops"], ["valve"]]));
 }
 
 #[test]
@@ -625,6 +665,78 @@ fn a_large_undo_loses_no_write_that_races_with_it() {
 }
 
 #[test]
+fn a_child_gets_no_stranger_under_any_kind_of_key() {
+    let cluster = cluster(1);
+    for (name, users) in [
+        ("text", "(login TEXT PRIMARY KEY, name)"),
+        ("tree", "(login TEXT PRIMARY KEY, name) WITHOUT ROWID"),
+        ("unique", "(id INTEGER PRIMARY KEY, login TEXT UNIQUE, name)"),
+    ] {
+        let schema = format!(
+            "CREATE TABLE users{users}; CREATE TABLE notes(id INTEGER PRIMARY KEY, login REFERENCES users(login))"
+        );
+        let rows =
+            "INSERT INTO users(login, name) VALUES ('sam', 'Sam'), ('ann', 'Ann'), ('cy', 'Cy');
+            INSERT INTO notes VALUES (1, 'sam'), (2, 'ann')";
+        let it = Workspace::new(&cluster, name, &schema, rows);
+        it.release("DELETE FROM notes");
+        it.write(
+            "DELETE FROM users WHERE login = 'sam'; UPDATE users SET login = 'sam' WHERE login = 'cy';
+             REPLACE INTO users(login, name) VALUES ('ann', 'Anna')",
+        );
+        assert_eq!(it.undo(2), json!([["notes", 1]]), "{name}");
+        assert_eq!(it.read("SELECT name FROM notes JOIN users USING (login)"), json!([["Anna"]]));
+    }
+}
+
+#[test]
+fn only_a_rebuild_that_repeats_the_rows_needs_no_option() {
+    let cluster = cluster(1);
+    let schema = "CREATE TABLE jobs(id TEXT NOT NULL PRIMARY KEY, price INT, note TEXT)";
+    for (name, columns, values, doubts) in [
+        ("plain", "note TEXT, kind", "note, NULL", &[][..]),
+        ("required", "note TEXT NOT NULL, kind", "coalesce(note, ''), 'new'", &[]),
+        ("derived", "note TEXT, cents", "note, price * 100", &["later:3"]),
+    ] {
+        let it = Workspace::new(&cluster, name, schema, &jobs(2));
+        it.release(DAMAGE);
+        it.release(&format!(
+            "PRAGMA foreign_keys = OFF; CREATE TABLE next(id TEXT NOT NULL PRIMARY KEY, price INT, {columns});
+             INSERT INTO next SELECT id, price, {values} FROM jobs; DROP TABLE jobs;
+             ALTER TABLE next RENAME TO jobs; PRAGMA foreign_key_check"
+        ));
+        assert_eq!(it.doubts(json!({"undo_upgrade": 2})), doubts, "{name}");
+        assert_eq!(it.undo_despite(2, doubts), json!([]));
+        assert_eq!(it.read("SELECT price FROM jobs"), json!([[150], [250]]));
+    }
+}
+
+#[test]
+fn the_command_skips_and_counts_the_databases_in_doubt() {
+    let cluster = cluster(1);
+    let it = Workspace::new(&cluster, "acme", PRICES, &jobs(1));
+    it.client.create("bolt", REGIONS[0], Some("acme")).unwrap();
+    it.client.script("bolt", &jobs(1)).unwrap();
+    it.release(DAMAGE);
+    it.client.script("bolt", "UPDATE jobs SET note = 'seen'").unwrap();
+    let all = ["db", "restore", "--app", "acme", "--undo-upgrade", "2"];
+    let prices = || {
+        ["acme", "bolt"]
+            .map(|db| it.client.sql(db, "SELECT price FROM jobs").unwrap()[0][0].clone())
+    };
+    let preview = printed_json(&cluster, &[&all[..], &["--preview"]].concat());
+    assert_eq!(preview["in_doubt"][0]["needs"], "--accept saved");
+    let output = tidewater(&cluster, &all);
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && said.contains("skipped 1 database") && prices() == [150, 1],
+        "{said}"
+    );
+    printed(&cluster, &[&all[..], &["--accept", "saved"]].concat());
+    assert_eq!(prices(), [150, 150]);
+}
+
+#[test]
 fn the_command_undoes_a_version_in_every_database_that_took_it() {
     let cluster = cluster(1);
     let it = Workspace::new(&cluster, "acme", PRICES, &jobs(2));
@@ -654,6 +766,8 @@ fn the_command_undoes_a_version_in_every_database_that_took_it() {
     assert!(said.contains("jobs: 1 row left") && said.contains("bolt is unchanged"), "{said}");
 
     for (body, code) in [
+        (json!({"undo_upgrade": 2, "accept": ["all"]}), "BAD_REQUEST"),
+        (json!({"undo_upgrade": 2, "table": []}), "BAD_REQUEST"),
         (json!({"undo_upgrade": 3}), "NOT_FOUND"),
         (json!({"undo_upgrade": 0}), "NOT_FOUND"),
         (json!({"undo_upgrade": 2, "at": "now"}), "BAD_REQUEST"),

@@ -3,7 +3,7 @@
 //! The log has a copy only as inserts. Those may be one that come while the old table is there, and so
 //! may the new table's first, if they come while a newer one with some of its columns is there.
 
-use super::reuse::{image, rowid_of, shared_columns};
+use super::identity::{image, rowid_of, shared_columns};
 use crate::routes::json;
 use crate::{Shared, items, wait};
 use itertools::Itertools;

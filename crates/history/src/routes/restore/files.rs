@@ -4,6 +4,7 @@
 //! the cost follows the changes. Otherwise both are whole, and the past goes through the releases.
 
 use super::control::Running;
+use super::links::Links;
 use super::refills::Refills;
 use super::undo::{Findings, Undo};
 use crate::copy::Copy;
@@ -36,6 +37,8 @@ pub struct Files {
     /// The releases that the wanted rows skip, by choice or as the database took them before their withdrawal.
     pub left_out: Vec<Version>,
     pub refills: Refills,
+    /// Only a narrow restore to a moment has any.
+    pub links: Links,
     /// Set if `wanted` is `current` with an upgrade undone.
     pub undone: Option<Findings>,
     is_partial: bool,
@@ -95,6 +98,7 @@ impl Files {
                 releases,
                 left_out: Vec::new(),
                 refills,
+                links: Links::default(),
                 undone,
                 is_partial: false,
             });
@@ -141,6 +145,7 @@ impl Files {
             stamps::keep([&file.connection, &wanted.connection], &stored)?;
         }
         Ok(Self {
+            links: Links::between(source, &current)?,
             current: file,
             wanted,
             state: current,
@@ -177,6 +182,7 @@ impl Files {
             releases,
             left_out: Vec::new(),
             refills,
+            links: Links::between(source, current)?,
             undone: None,
             is_partial: true,
         };

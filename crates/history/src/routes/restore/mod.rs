@@ -6,6 +6,7 @@
 //! | `limit` | List up to this many rows of each table, as a [diff](super::diff) does. `after` is what is written |
 //! | `table`, `only_deleted` | Put back just a table or a list of tables, or just the rows that have been deleted |
 //! | `accept` | The names of the [doubts] in spite of which it is to go ahead |
+//! | `keep_saved` | In an undo, leave the rows that clients have saved since |
 //! | `without_releases` | Leave out what these releases did to rows |
 //! | `with_releases` | Take the rows through these, though they lose values or differ |
 //! | `if_lsn` | A preview's `current.lsn`. It is a `CONFLICT` if the database has been written to since |
@@ -38,10 +39,12 @@ pub mod control;
 mod copies;
 mod doubts;
 mod files;
+mod followers;
+mod identity;
+mod links;
 mod refills;
 mod rekeyed;
 mod reply;
-mod reuse;
 mod since;
 mod transaction;
 mod unblocking;
@@ -87,6 +90,8 @@ pub(super) struct Options {
     #[serde(default)]
     accept: Vec<String>,
     #[serde(default)]
+    keep_saved: bool,
+    #[serde(default)]
     only_deleted: bool,
     #[serde(default)]
     without_releases: Vec<Version>,
@@ -124,6 +129,9 @@ pub(super) async fn post(
     let reply = async {
         let control = &history.0.control;
         let (past, upgrade) = match (options.at, options.undo_upgrade) {
+            (Some(_), None) if options.keep_saved => {
+                return Err(Code::BadRequest.error("`keep_saved` goes only with `undo_upgrade`"));
+            }
             (Some(at), None) => (state_at(&history, &name, at).await?, None),
             (None, Some(version)) => match upgrade_to(&history, &name, version, &options).await? {
                 (Some(upgrade), _) => (upgrade.before.clone(), Some(upgrade)),
@@ -140,7 +148,11 @@ pub(super) async fn post(
             let without_releases = &options.without_releases;
             let scope = &Scope { tables, only_deleted: options.only_deleted };
             let listed = options.limit.unwrap_or(LEFT_ROWS).min(super::diff::MOST_ROWS);
-            let undo = upgrade.as_ref().map(|upgrade| Undo { upgrade, listed });
+            let undo = upgrade.as_ref().map(|upgrade| Undo {
+                upgrade,
+                listed,
+                keeps_saved: options.keep_saved,
+            });
             let source =
                 Source { shared, past: &past, without_releases, running: &running, scope, undo };
             let (unsure, doubts) = Default::default();
@@ -302,8 +314,22 @@ impl Job<'_> {
     fn plan(&self, files: &Files, only: Option<&Keys>, sink: Sink<'_>) -> Result<Summary> {
         let since = since(self.source, files)?;
         let mut sink = |statement| self.source.running.check().and_then(|()| sink(statement));
-        let summary = self.restore(files, only, &since).plan(&mut sink)?;
-        let doubts = files.undone.as_ref().map_or(Vec::new(), |it| it.doubts.clone());
+        let restore = self.restore(files, only, &since);
+        let mut summary = restore.plan(&mut sink)?;
+        let doubts = match &files.undone {
+            Some(findings) => findings.doubts.clone(),
+            None if self.scope.is_everything() => Vec::new(),
+            None => {
+                let mut doubts = rekeyed::doubts(self.source, files, &summary)?;
+                doubts.extend(followers::plan(
+                    self.source,
+                    (files, &restore),
+                    &mut summary,
+                    &mut sink,
+                )?);
+                doubts
+            }
+        };
         *self.doubts.lock() = doubts::mark_accepted(doubts, &self.options.accept);
         Ok(summary)
     }
@@ -461,20 +487,24 @@ impl Job<'_> {
     ) -> Result<(Summary, bool)> {
         let shared = self.source.shared;
         match missed.as_ref().filter(|_| summary.keys.is_whole()) {
-            Some(missed) if self.scope.only_deleted && missed.is_empty() => {
+            Some(missed) if !self.scope.is_everything() && missed.is_empty() => {
                 return Ok((summary, false));
             }
-            // Any write may have changed which rows can come back, so those are planned again.
-            Some(missed) if !self.scope.only_deleted => {
+            // Any write may have changed which rows or entries can come back, so those are planned again.
+            Some(missed)
+                if !self.scope.only_deleted && !files.links.all().any(|it| it.is_virtual) =>
+            {
                 let since = since(self.source, files)?;
                 let restore = self.restore(files, None, &since);
                 transaction
                     .play(&mut Script::record(shared, |sink| restore.correct(missed, sink))?.0)?;
-                return match self.scope.is_everything() {
-                    true => Ok((summary, true)),
-                    // Foreign keys must hold for the new rows too.
-                    false => Ok((self.plan(files, Some(&summary.keys), &mut |_| Ok(()))?, false)),
-                };
+                if self.scope.is_everything() {
+                    return Ok((summary, true));
+                }
+                // The new rows must keep their foreign keys, and raise no doubt.
+                let summary = self.plan(files, Some(&summary.keys), &mut |_| Ok(()))?;
+                return doubts::check(self.source.past, &self.doubts.lock())
+                    .map(|()| (summary, false));
             }
             _ => {}
         }
@@ -491,9 +521,6 @@ impl Job<'_> {
         self.check_unchanged(&files.state)?;
         if self.scope.only_deleted {
             check_rows_can_be_paired(self.source, files, summary)?;
-        }
-        if !self.scope.is_everything() {
-            rekeyed::check_keys_are_kept(self.source, files, summary)?;
         }
         let writes =
             |name: &str| summary.tables.iter().any(|it| it.changed() > 0 && it.table == name);

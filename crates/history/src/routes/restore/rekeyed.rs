@@ -1,6 +1,7 @@
-//! Refuses to bring back only some rows past a left-out release that gave rows other keys. A living row
+//! Doubts a restore that brings back only some rows past a left-out release that gave rows other keys. A living row
 //! would pass for deleted under its old key, and a child could go to another parent.
 
+use super::doubts::Doubt;
 use super::files::{Files, Source};
 use crate::rehearsals::Rows;
 use crate::releases::{Carried, TableReport};
@@ -12,20 +13,32 @@ use tidewater_model::{Code, Lsn, Result, Version};
 use tidewater_schema::DroppedKey;
 use tidewater_transfer::Summary;
 
-pub fn check_keys_are_kept(source: Source<'_>, files: &Files, summary: &Summary) -> Result<()> {
-    let Source { shared, past, scope, .. } = source;
+pub fn doubts(source: Source<'_>, files: &Files, summary: &Summary) -> Result<Vec<Doubt>> {
+    let Source { shared, scope, .. } = source;
     let release = shared.release(files.state.app, files.state.version)?;
     let Some(app) = release.app.as_ref().filter(|_| !files.left_out.is_empty()) else {
-        return Ok(());
+        return Ok(Vec::new());
     };
+    let mut doubts = Vec::new();
     let stored = tables::stored(Some(app), &files.state)?;
     let dropped = app.dropped_keys(files.state.version)?;
+    let filled = Vec::from_iter(
+        summary.tables.iter().filter(|it| it.inserted + it.updated > 0).map(|it| &it.table),
+    );
+    let is_at_stake = |table: &Table| match scope.has(&table.name) {
+        true if scope.only_deleted && filled.contains(&&table.name) => Ok(true),
+        // It goes back whole, so only the children that stay can be harmed.
+        true if !scope.only_deleted => {
+            let others = stored.iter().map(|it| &it.name).filter(|it| !scope.has(it));
+            refer_to((files, &dropped), others, table)
+        }
+        _ => refer_to((files, &dropped), filled.iter().copied(), table),
+    };
     for &version in &files.left_out {
         let (effects, mut doubtful) = (app.effects(version)?, Vec::new());
         for table in stored.iter().filter(|it| !it.shadow && !it.primary_key.is_empty()) {
             if (effects.sets_key(table) || effects.copies(table.id))
-                && (scope.only_deleted || !scope.has(&table.name))
-                && bears_on_writes((files, &dropped), summary, table)?
+                && is_at_stake(table)?
                 && (scope.only_deleted || differs(files, table)?)
             {
                 doubtful.push(table);
@@ -42,17 +55,16 @@ pub fn check_keys_are_kept(source: Source<'_>, files: &Files, summary: &Summary)
                 (it.deleted > 0 && it.inserted > 0) || (it.overwrites && effects.sets_key(table))
             })
         };
-        if let Some(table) = doubtful.into_iter().find(is_rekeyed) {
-            return Err(Code::Conflict.error(format!(
-                "release {version} may have given rows of {} other primary keys, so a living row \
-                 may pass for deleted, or for another. Nothing was changed: name another table, \
-                 restore the whole database, or take the rows from a copy, made with {}",
-                table.name,
-                super::fork_command(past)
-            )));
+        for Table { name, .. } in doubtful.into_iter().filter(is_rekeyed) {
+            let reason = format!(
+                "Release {version} may have given rows of {name} other primary keys, so a living row \
+                 may pass for deleted, or get another's children. A restore of the whole database \
+                 is exact"
+            );
+            doubts.push(Doubt::new(format!("rekeyed:{name}"), name, reason));
         }
     }
-    Ok(())
+    Ok(doubts)
 }
 
 /// A parent that has been put back already has its old keys.
@@ -61,19 +73,18 @@ fn differs(files: &Files, table: &Table) -> Result<bool> {
     Ok(rows.has_surplus() && rows.has_shortfall())
 }
 
-/// Whether rows are to come back to the table, or to one that refers to it in any live version.
-fn bears_on_writes(
+/// Whether any of some tables refers to this one, in any live version.
+fn refer_to<'a>(
     (files, dropped): (&Files, &[DroppedKey]),
-    summary: &Summary,
+    children: impl Iterator<Item = &'a String>,
     table: &Table,
 ) -> Result<bool> {
     let select =
         "SELECT 1 FROM temp.pragma_foreign_key_list(?1) WHERE \"table\" = ?2 COLLATE NOCASE";
-    let mut refers = files.wanted.connection.prepare(select).map_err(failed)?;
-    for written in summary.tables.iter().filter(|it| it.inserted + it.updated > 0) {
-        let names = [&written.table, &table.name];
-        if written.table == table.name
-            || dropped.iter().any(|it| [&it.child, &it.parent] == names)
+    let mut refers = files.current.connection.prepare(select).map_err(failed)?;
+    for child in children {
+        let names = [child, &table.name];
+        if dropped.iter().any(|it| [&it.child, &it.parent] == names)
             || refers.exists(names).map_err(failed)?
         {
             return Ok(true);

@@ -1,10 +1,10 @@
 //! Reads the changes since a restore's moment for what its two files can't tell: which rows only
-//! took another's id, and how far the counters have been.
+//! took another's key, and how far the counters have been.
 
 use super::copies::may_have_changed_rows;
 use super::files::{Files, Source, for_each_changed};
+use super::identity::{follow, records_of, rowid_of};
 use super::rekeyed::at_the_home;
-use super::reuse::{note_reused, records_of, rowid_of};
 use crate::rehearsals::Rows;
 use crate::releases::{Carried, TableReport};
 use crate::replays::Upgrades;
@@ -34,23 +34,21 @@ pub fn since(source: Source<'_>, files: &Files) -> Result<Since> {
     if let Some(app) = &shared.release(current.app, current.version)?.app {
         since.dropped_keys = app.dropped_keys(current.version)?;
     }
+    since.followers =
+        files.links.all().filter(|it| it.is_virtual).map(|it| it.follower.clone()).collect();
     let own = |id| past.own_schema.as_ref().and_then(|own| own.table(id));
     let mut replaced = HashMap::new();
     for Renumbered { table, was, .. } in renumbered(shared, past, current)? {
-        // A copy of a table keeps its ids, so those can be followed into the new one.
-        match own(was).filter(|was| {
-            own(table.id).is_none() && [was, &table].into_iter().all(json::is_keyed_by_rowid)
-        }) {
-            Some(was) => _ = replaced.insert(table.id, was),
-            None => _ = since.renumbered.insert(table.name),
+        // A copy of a table keeps its keys, so those can be followed into the new one.
+        let copied = own(was).filter(|_| own(table.id).is_none());
+        replaced.extend(copied.map(|was| (table.id, was)));
+        if !copied.is_some_and(|was| [was, &table].into_iter().all(json::is_keyed_by_rowid)) {
+            since.renumbered.insert(table.name, copied.is_some() || was == table.id);
         }
     }
     for_each_changed(source, [past, current], |table, changes| {
-        if table.without_rowid || since.renumbered.contains(&table.name) {
-            return Ok(());
-        }
         let was = replaced.get(&table.id).copied().unwrap_or(table);
-        note_reused((shared, [past, current]), [was, table], (changes, &files.refills), &mut since)
+        follow((shared, [past, current]), [was, table], (changes, &files.refills), &mut since)
     })?;
     Ok(since)
 }

@@ -3,8 +3,8 @@
 //! Today's value can't tell. A client may have chosen the very value that the upgrade gave, also after
 //! an undo, and a new row may have taken a deleted one's id.
 
+use super::super::identity::{Turn, follow, is_by_client, turn};
 use super::super::refills::Refills;
-use super::super::reuse::note_reused;
 use super::table::{Change, Part, Row, UpgradedTable, digest};
 use crate::{Shared, items};
 use std::collections::{HashMap, HashSet};
@@ -13,8 +13,8 @@ use tidewater_lake::Database;
 use tidewater_model::changes::Op;
 use tidewater_model::record::Cause;
 use tidewater_model::schema::Table;
-use tidewater_model::{Lsn, Result, Version};
-use tidewater_transfer::{Keys, Since};
+use tidewater_model::{Result, Version};
+use tidewater_transfer::{RowId, Since};
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Fate {
@@ -26,14 +26,6 @@ pub enum Fate {
     Undone,
     /// It was put back, and has been written since.
     Settled,
-}
-
-/// When a change was made. Only a client's record lists its changes in their order. In any other, a
-/// row is deleted before it is inserted.
-type Turn = (Lsn, u32);
-
-fn is_by_client(cause: Option<Cause>) -> bool {
-    cause.is_none_or(|it| it == Cause::Write)
 }
 
 /// What one later change left in a cell or row.
@@ -75,47 +67,6 @@ impl Fate {
     }
 }
 
-/// A later change of a row.
-struct Passage {
-    id: u64,
-    turn: Turn,
-    op: Op,
-    cause: Option<Cause>,
-    /// Digests of the row as the upgrade left it, and as this did, less the added columns.
-    images: [Option<u64>; 2],
-}
-
-/// The ids whose rows are gone, or may be others now.
-///
-/// A client's `REPLACE` is logged as a delete and then an insert of one key. A change of keys is too,
-/// but there the delete just before the insert is of the key that the row came from.
-fn replaced(mut passages: Vec<Passage>) -> HashSet<u64> {
-    passages.sort_by_key(|it| it.turn);
-    let (mut deleted, mut replaced) = (HashMap::new(), HashSet::new());
-    let (mut at, mut images) = (0, HashMap::new());
-    for passage in &passages {
-        at += usize::from(passage.op != Op::Update);
-        if passage.op == Op::Delete {
-            deleted.insert(passage.id, (at, passage));
-            continue;
-        }
-        let [upgraded, image] = passage.images;
-        let last = images.insert(passage.id, image).unwrap_or(upgraded);
-        if passage.op == Op::Update {
-            continue;
-        }
-        let is_same = deleted.remove(&passage.id).is_some_and(|(deleted_at, delete)| {
-            match (delete.cause, passage.cause) {
-                (Some(Cause::Upgrade), Some(Cause::Restore)) => image == last || image == upgraded,
-                _ if delete.turn.0 != passage.turn.0 => false,
-                (_, cause) => !is_by_client(cause) || deleted_at + 1 == at,
-            }
-        });
-        replaced.extend((!is_same).then_some(passage.id));
-    }
-    replaced.into_iter().chain(deleted.into_keys()).collect()
-}
-
 #[derive(Clone, Copy, Default)]
 pub struct Inserts {
     pub by_restores: u32,
@@ -132,9 +83,8 @@ pub struct Later {
     fates: HashMap<(u64, Part), Fate>,
     /// The rows that a client has written, of those that the upgrade changed.
     saved: HashSet<u64>,
-    /// The rows that one record deleted and another inserted, or that are another's now.
-    replaced: HashSet<u64>,
-    reused: Keys,
+    /// The keys that are other rows' now.
+    reused: HashSet<RowId>,
     /// How many rows with these values have been inserted, of those that have no key.
     inserted: HashMap<u64, Inserts>,
 }
@@ -155,7 +105,7 @@ impl Later {
                     rows.may_rekey(&effects, is_by_rowid);
             }
         }
-        let (mut steps, mut passages) = (Vec::new(), Vec::new());
+        let mut steps = Vec::new();
         for stored in items(shared.lake.changes(span[0], span[1], rows.table.id)) {
             let stored = stored?;
             let row = rows.row_of(&stored);
@@ -174,15 +124,8 @@ impl Later {
                 inserts.by_restores += u32::from(is_counted && is_restore);
                 inserts.in_all += u32::from(is_counted);
             }
-            let (op, cause) = (stored.op, stored.cause);
-            let place =
-                if is_by_client(cause) { stored.sequence } else { (op != Op::Delete).into() };
-            let (turn, row) = ((stored.lsn, place), Some(&row).filter(|_| op != Op::Delete));
-            if op != Op::Update || !parts.is_empty() {
-                let image = |row: &Row| Part::Row.digest(&rows.without_added(row.clone()));
-                let images = [change.new.as_ref(), row].map(|it| it.map(image));
-                passages.push(Passage { id, turn, op, cause, images });
-            }
+            let (turn, cause) = (turn(&stored), stored.cause);
+            let row = Some(&row).filter(|_| stored.op != Op::Delete);
             for part in parts.into_iter().filter(|part| row.is_some() || *part == Part::Row) {
                 let [is_old, is_new] =
                     [&change.old, &change.new].map(|it| part.is_alike(it.as_ref(), row));
@@ -195,10 +138,9 @@ impl Later {
         let of_parts = steps.chunk_by(|a, b| a.of == b.of);
         later.fates = of_parts.map(|steps| (steps[0].of, Fate::after(steps))).collect();
         later.saved = steps.iter().filter(|it| is_by_client(it.cause)).map(|it| it.of.0).collect();
-        later.replaced = replaced(passages);
-        if !later.fates.is_empty() && !rows.table.without_rowid {
+        if !later.fates.is_empty() {
             // After a release that refills the table, rows are compared whole.
-            later.reused = reused(shared, span, [rows.table; 2], &Refills::default())?;
+            later.reused = identities(shared, span, [rows.table; 2], &Refills::default())?.reused;
         }
         Ok(later)
     }
@@ -216,17 +158,11 @@ impl Later {
 
     pub fn fate(&self, table: &Table, change: &Change, part: Part, now: Option<&Row>) -> Fate {
         let (id, new) = (change.id.digest(), change.new.as_ref());
-        let is_another = |now: &Row| {
-            let is_by_rowid = change.id.values() == &now[..1];
-            (part != Part::Row && self.replaced.contains(&id))
-                || (is_by_rowid && self.reused.has(&table.name, &[now[0].as_ref()]))
-        };
+        let is_another = now.is_some() && self.reused.contains(&change.id.in_table(table));
         let is_unsteady = self.is_unsteady[usize::from(change.id.is_rowid())];
         let compared = if is_unsteady { Part::Row } else { part };
         match self.fates.get(&(id, part)).copied().unwrap_or_default() {
-            Fate::Intact if !compared.is_alike(new, now) || now.is_some_and(is_another) => {
-                Fate::Written
-            }
+            Fate::Intact if !compared.is_alike(new, now) || is_another => Fate::Written,
             fate => fate,
         }
     }
@@ -242,14 +178,14 @@ impl Later {
     }
 }
 
-/// The rowids that have passed to other rows between two states.
-pub fn reused(
+/// What has become of a table's keys between two states.
+pub fn identities(
     shared: &Shared,
     span: [&Database; 2],
     [was, table]: [&Table; 2],
     refills: &Refills,
-) -> Result<Keys> {
+) -> Result<Since> {
     let (mut since, changes) = (Since::default(), shared.lake.changes(span[0], span[1], table.id));
-    note_reused((shared, span), [was, table], (changes, refills), &mut since)?;
-    Ok(since.reused)
+    follow((shared, span), [was, table], (changes, refills), &mut since)?;
+    Ok(since)
 }

@@ -6,11 +6,11 @@
 //! The work is done in a copy that has just the tables which it depends on. It stands for as long as
 //! none of those is written.
 
+mod doubts;
 mod dropped;
 mod indexes;
 mod later;
 mod left;
-mod moved;
 mod references;
 mod replaced;
 mod revert;
@@ -22,33 +22,33 @@ pub use upgrade::Upgrade;
 
 use super::doubts::Doubt;
 use super::files::Source;
+use super::identity::rowid_of;
 use super::refills::Refills;
-use super::reuse::records_of;
 use crate::copy::Copy;
 use crate::file::OpenFile;
 use crate::releases::{Stop, owner_name};
 use crate::replays::Upgrades;
+use crate::routes::json;
 use crate::routes::steps::is_written;
 use crate::stamps::is_stamp;
-use crate::{failed, tables, taken, wait};
+use crate::{failed, items, tables, taken, wait};
 use dropped::Outflow;
 use futures::future::try_join_all;
 use indexes::Indexes;
 use later::Later;
 use left::Left;
-use moved::Moves;
-use references::Reference;
+use references::{Parents, Reference};
 use revert::{Reverting, Tried};
 use rusqlite::{Connection, Params, params_from_iter};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use table::{Id, UpgradedTable};
+use table::{Id, Part, UpgradedTable};
 use tidewater_engine::App;
 use tidewater_lake::Database;
-use tidewater_model::record::Event;
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, Error, Result, TableId, Value, Version};
-use tidewater_schema::{HIDDEN, Lineage, to_sqlite};
-use tidewater_transfer::{Keys, Scope};
+use tidewater_model::{Code, Error, Result, TableId, Value, ValueRef, Version};
+use tidewater_schema::{HIDDEN, to_sqlite};
+use tidewater_transfer::{RowId, Scope, digest};
 use upgrade::Sides;
 
 /// A row that must stay may keep another from going back, and so on. After this many tries, a table in
@@ -60,6 +60,8 @@ const MOST_TRIES: usize = 32;
 pub struct Undo<'a> {
     pub upgrade: &'a Upgrade,
     pub listed: usize,
+    /// Whether the rows that clients have saved since stay as they are.
+    pub keeps_saved: bool,
 }
 
 /// What an undo has found beside its two files.
@@ -69,6 +71,8 @@ pub struct Findings {
     pub doubts: Vec<Doubt>,
     /// Sentences.
     pub notes: Vec<String>,
+    /// Whether earlier restores have put back all that the upgrade changed.
+    is_undone: bool,
     /// The tables that it depends on.
     read: Vec<TableId>,
 }
@@ -84,6 +88,15 @@ impl Findings {
 impl Undo<'_> {
     /// The database as it is, and as it is wanted.
     pub fn files(self, source: Source<'_>, state: &Database) -> Result<([OpenFile; 2], Findings)> {
+        self.attempt(source, state, true)
+    }
+
+    fn attempt(
+        self,
+        source: Source<'_>,
+        state: &Database,
+        finds_doubts: bool,
+    ) -> Result<([OpenFile; 2], Findings)> {
         let (shared, release) = (source.shared, source.shared.release(state.app, state.version)?);
         let app = release.app.as_ref().expect("only an app's database upgrades");
         let mut copy = Copy::new(shared, Arc::new(state.clone()))?;
@@ -103,10 +116,13 @@ impl Undo<'_> {
         let current = OpenFile::new(shared, &copy.store)?;
         let (wanted, tried) = work.revert(&copy, &current.connection)?;
         let notes = work.notes(&sides, &stored, &tried)?;
-        let doubts = work.doubts(&tried)?;
+        let doubts = if finds_doubts { work.doubts(&sides, &stored, &tried)? } else { Vec::new() };
+        let is_undone =
+            tried.iter().any(|it| it.has_undone) && tried.iter().all(|it| it.reverted.is_empty());
         let mut left = work.left(tried)?;
         left.extend(work.left_in_dropped(&sides, &stored, self.listed)?);
-        Ok(([current, wanted], Findings { left, doubts, notes, read }))
+        let is_undone = is_undone && left.is_empty() && notes.is_empty();
+        Ok(([current, wanted], Findings { left, doubts, notes, is_undone, read }))
     }
 }
 
@@ -118,14 +134,17 @@ struct Work<'a> {
     /// The later versions that may have changed the database's rows.
     following: Vec<Version>,
     tables: Vec<Reverting<'a>>,
-    /// Those that may break, each with the ids of its parent that have passed to other rows.
-    references: Vec<(Reference<'a>, Keys)>,
+    /// The other tables that the upgrade changed, which the request leaves as they are.
+    outside: Vec<TableId>,
+    wiped: &'a BTreeSet<TableId>,
+    /// Those that may break.
+    references: Vec<(Reference<'a>, Parents)>,
     indexes: Indexes,
 }
 
 impl<'a> Work<'a> {
     fn new(
-        (Undo { upgrade, listed }, source): (Undo<'a>, Source<'a>),
+        (undo @ Undo { upgrade, .. }, source): (Undo<'a>, Source<'a>),
         (app, state): (&'a App, &'a Database),
         (sides, stored): (&'a Sides, &'a [Table]),
         schema: &Connection,
@@ -135,25 +154,21 @@ impl<'a> Work<'a> {
         following.retain(|it| *it > upgrade.version);
         let stays = |it: &Table| it.shadow || (is_stamp(it) && !app.is_withdrawn(upgrade.version));
         let effects = app.effects(upgrade.version)?;
-        let outflows = Outflow::all(app, [upgrade.version, state.version])?;
-        let changed = || written(sides, stored).filter(|it| !stays(it));
-        for table in changed() {
-            let is_undone = source.scope.has(&table.name);
-            let mut undone = changed().filter(|it| source.scope.has(&it.name));
-            if !is_undone {
-                let moves = Moves::of(app, upgrade.version, table.id)?;
-                if !undone.any(|it| moves.reach(it.id)) {
-                    continue;
-                }
-            }
+        let outflows = Outflow::all(app, [upgrade.version; 2])?;
+        let changed = written(sides, stored).filter(|it| !stays(it));
+        let (undone, outside): (Vec<_>, Vec<_>) =
+            changed.partition(|it| source.scope.has(&it.name));
+        let outside = outside
+            .iter()
+            .filter(|it| within(&sides.found, it).is_some())
+            .map(|it| it.id)
+            .collect();
+        for table in undone {
             let [Some(old), Some(new)] = [&sides.found, &sides.left].map(|it| within(it, table))
             else {
                 continue;
             };
-            let rows = match UpgradedTable::new([old, new], table, schema) {
-                Err(error) if error.code == Code::Conflict && !is_undone => continue,
-                rows => rows?,
-            };
+            let rows = UpgradedTable::new([old, new], table, schema)?;
             let later = Later::read(
                 (shared, [&upgrade.after, state]),
                 (app, upgrade.version, &following),
@@ -163,31 +178,37 @@ impl<'a> Work<'a> {
                 continue;
             }
             let inherited = outflows.iter().flat_map(|it| it.parts(&rows, &effects)).collect();
-            let mut table = match is_undone {
-                true => Reverting::new(rows, later, listed),
-                false => Reverting::witness(rows, later),
-            };
+            let mut table = Reverting::new(rows, later, undo);
             table.inherited = inherited;
             tables.push(table);
         }
-        let reverted =
-            Vec::from_iter(tables.iter().filter(|it| !it.is_witness).map(|it| it.rows.table));
+        let reverted = Vec::from_iter(tables.iter().map(|it| it.rows.table));
         let mut references = Vec::new();
         for key in Reference::all(schema, stored, &app.dropped_keys(state.version)?)? {
             let [child, parent] = [&key.child, &key.parent].map(|end| {
                 reverted.iter().any(|it| it.id == end.table.id)
                     && (end.may_change(&effects) || sides.wiped.contains(&end.table.id))
             });
-            let reused = (child && key.is_by_id()).then(|| {
-                let parent = key.parent.table;
-                let was = wiped::forerunner(sides, parent.id).unwrap_or(parent);
-                reused(source, [&upgrade.before, state], (app, &following), [was, parent])
-            });
-            let reused = reused.transpose()?.unwrap_or_default();
-            references.extend((child || parent).then_some((key, reused)));
+            let was = wiped::forerunner(sides, key.parent.table.id).unwrap_or(key.parent.table);
+            let parents = child
+                .then(|| parents(source, [&upgrade.before, state], (app, &following), (&key, was)));
+            let parents = parents.transpose()?.unwrap_or_default();
+            references.extend((child || parent).then_some((key, parents)));
         }
         let indexes = Indexes::over(schema, &reverted)?;
-        let mut work = Self { source, upgrade, app, state, following, tables, references, indexes };
+        let wiped = &sides.wiped;
+        let mut work = Self {
+            source,
+            upgrade,
+            app,
+            state,
+            following,
+            tables,
+            outside,
+            wiped,
+            references,
+            indexes,
+        };
         work.put_parents_first();
         Ok(work)
     }
@@ -213,11 +234,7 @@ impl<'a> Work<'a> {
     }
 
     fn rows_of(&self, table: TableId) -> Option<&UpgradedTable<'a>> {
-        self.tables
-            .iter()
-            .filter(|it| !it.is_witness)
-            .map(|it| &it.rows)
-            .find(|it| it.table.id == table)
+        self.tables.iter().map(|it| &it.rows).find(|it| it.table.id == table)
     }
 
     fn tables_to_read(&self, stored: &[Table]) -> Vec<TableId> {
@@ -252,15 +269,15 @@ impl<'a> Work<'a> {
                 );
             }
             if refused.is_empty() {
-                for (key, reused) in &self.references {
+                for (key, parents) in &self.references {
                     let ends = [key.child.table, key.parent.table].map(|it| self.rows_of(it.id));
-                    refused.extend(key.culprits(files, ends, reused)?);
+                    refused.extend(key.culprits(files, ends, parents)?);
                 }
             }
             if refused.is_empty() {
-                refused = self.only_copies(&all)?;
-            }
-            if refused.is_empty() {
+                if self.hold_copies(&all)? {
+                    continue;
+                }
                 // A full-text table writes its index at a commit.
                 return run("COMMIT; BEGIN").map(|()| (wanted, all));
             }
@@ -269,26 +286,29 @@ impl<'a> Work<'a> {
         }
     }
 
-    /// The rows that have yet to be left, as the upgrade moved values to them that can't go back.
-    fn only_copies(&self, tried: &[Tried]) -> Result<Vec<(TableId, Id, String)>> {
-        let (app, version, mut found) = (self.app, self.upgrade.version, Vec::new());
-        for (source, tried) in self.tables.iter().zip(tried).filter(|it| !it.1.stranded.is_empty())
-        {
-            let from = source.rows.table.id;
-            let moves = Moves::of(app, version, from)?;
-            let lineage = Lineage::of(&app.up_to(version), from, [version; 2])?;
-            for heir in &self.tables {
-                let (to, ends) = (heir.rows.table.id, [&source.rows, &heir.rows]);
-                if moves.reach(to) {
-                    let mut copies =
-                        moved::copies_of(&tried.stranded, ends, &lineage, moves.fill(to))?;
-                    copies.retain(|id| !heir.is_refused(id));
-                    let why = "it may be the only copy of a row that can't go back";
-                    found.extend(copies.into_iter().map(|id| (to, id, why.to_owned())));
+    /// Leaves, in later tries, whatever the upgrade may have written with values that don't go back.
+    /// It says whether that is news.
+    fn hold_copies(&mut self, tried: &[Tried]) -> Result<bool> {
+        let (effects, mut is_news) = (self.app.effects(self.upgrade.version)?, false);
+        let stranded =
+            self.tables.iter().zip(tried).map(|(it, tried)| (it.rows.table.id, tried.strands));
+        let stranded =
+            Vec::from_iter(stranded.chain(self.outside.iter().map(|id| (*id, [true, false]))));
+        for (source, strands) in stranded {
+            for of_removed in [false, true].into_iter().filter(|it| strands[usize::from(*it)]) {
+                let copies = effects.copies_of(source, of_removed);
+                for Reverting { rows, held, .. } in &mut self.tables {
+                    let cells = copies.updates.iter().filter(|it| it.0 == rows.table.id);
+                    let cells = cells.filter_map(|it| rows.place_of(it.1)).map(Part::Cell);
+                    for part in
+                        cells.chain(copies.inserts.contains(&rows.table.id).then_some(Part::Row))
+                    {
+                        is_news |= held.insert(part);
+                    }
                 }
             }
         }
-        Ok(found)
+        Ok(is_news)
     }
 
     fn refuse(
@@ -316,13 +336,11 @@ impl<'a> Work<'a> {
     fn left(&self, tried: Vec<Tried>) -> Result<Vec<Left>> {
         let (named, mut all) =
             (tables::as_last_named(Some(self.app), self.state.version)?, Vec::new());
-        for (reverting, Tried { mut left, reverted, .. }) in
-            self.tables.iter().zip(tried).filter(|it| !it.0.is_witness)
-        {
+        for (reverting, Tried { mut left, reverted, .. }) in self.tables.iter().zip(tried) {
             let table = reverting.rows.table;
             let table = named.iter().find(|it| it.id == table.id).unwrap_or(table);
             if reverting.later.is_rekeyed
-                && (left.count > 0 || (reverted > 0 && self.has_new_children(table)?))
+                && (left.count > 0 || (!reverted.is_empty() && self.has_new_children(table)?))
             {
                 let cause =
                     "the upgrade gave them other keys or rowids, and they can't all go back";
@@ -370,20 +388,6 @@ impl<'a> Work<'a> {
         Ok(wait(try_join_all(written))?.contains(&true))
     }
 
-    fn doubts(&self, tried: &[Tried]) -> Result<Vec<Doubt>> {
-        let (span, version) = ([&self.upgrade.after, self.state], self.upgrade.version);
-        let reseeds = records_of(self.source.shared, span, |it| matches!(it, Event::Reseed(_)))?;
-        let written = self.tables.iter().zip(tried).filter(|it| it.1.reverted > 0);
-        let doubt = |name: &String| {
-            let reason = format!(
-                "A reseed since version {version} hides some writes, so a row of {name} goes back \
-                 even if those changed it and changed it back, or used its key"
-            );
-            Doubt::new("reseed", name, reason)
-        };
-        Ok(written.filter(|_| !reseeds.is_empty()).map(|it| doubt(&it.0.rows.table.name)).collect())
-    }
-
     fn notes(&self, sides: &Sides, stored: &[Table], tried: &[Tried]) -> Result<Vec<String>> {
         let (version, mut notes) = (self.upgrade.version, Vec::new());
         for table in written(sides, stored).filter(|it| self.source.scope.has(&it.name)) {
@@ -395,27 +399,12 @@ impl<'a> Work<'a> {
                 notes.push(format!("Version {version} added {name}, which keeps its rows"));
             }
         }
-        for (Reverting { rows, .. }, tried) in
-            self.tables.iter().zip(tried).filter(|it| !it.0.is_witness)
-        {
+        for (Reverting { rows, .. }, tried) in self.tables.iter().zip(tried) {
             let name = &rows.table.name;
             for column in tried.filled.iter().map(|place| &rows.column(*place).name) {
                 notes.push(format!(
                     "Version {version} added {name}.{column}, which keeps its values"
                 ));
-            }
-            if tried.reverts_saved {
-                notes.push(format!(
-                    "Clients have since saved rows of {name} with the values that version {version} \
-                     left. Those go back too, even if a client chose them"
-                ));
-            }
-            for &later in &self.following {
-                if tried.reverted > 0 && self.app.effects(later)?.writes(rows.table.id) {
-                    notes.push(format!(
-                        "Version {later} changed {name} too, and doesn't run again on what goes back"
-                    ));
-                }
             }
         }
         notes.retain(|note| !note.contains(HIDDEN));
@@ -424,13 +413,15 @@ impl<'a> Work<'a> {
     }
 }
 
-/// The ids of a table that clients, or the `following` versions, have given to other rows.
-fn reused(
+/// What clients and the `following` versions have done to the rows that a key refers to. `was` is the
+/// table that had them.
+fn parents(
     source: Source<'_>,
     span: [&Database; 2],
     (app, following): (&App, &[Version]),
-    [was, table]: [&Table; 2],
-) -> Result<Keys> {
+    (key, was): (&Reference<'_>, &Table),
+) -> Result<Parents> {
+    let table = key.parent.table;
     let (mut refilling, mut refills) = (Vec::new(), Refills::default());
     for &version in following {
         refilling.extend(app.effects(version)?.refills(table.id).then_some(version));
@@ -440,7 +431,18 @@ fn reused(
         let upgrades = Upgrades::between(source.shared, span, scope)?;
         refills = Refills::find(Source { scope, ..source }, span[1], &upgrades, &refilling)?;
     }
-    later::reused(source.shared, span, [was, table], &refills)
+    let since = later::identities(source.shared, span, [was, table], &refills)?;
+    let referred = Vec::from_iter(key.parent.columns.iter().map(|it| (*it).clone()));
+    if was.id != table.id || referred.iter().all(|it| table.primary_key.contains(&it.id)) {
+        return Ok(Parents { since, holders: None });
+    }
+    let own_key = json::key_columns(table);
+    let holders = items(source.shared.lake.rows(span[0], table.id)).map(|row| {
+        let row = row?;
+        let id = RowId::new(&table.name, ValueRef::Integer(rowid_of(&row)), &row.values(&own_key));
+        Ok((digest(row.values(&referred)), id))
+    });
+    Ok(Parents { since, holders: Some(holders.collect::<Result<_>>()?) })
 }
 
 fn written<'a>(sides: &Sides, stored: &'a [Table]) -> impl Iterator<Item = &'a Table> {

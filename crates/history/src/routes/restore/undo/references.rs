@@ -1,18 +1,20 @@
 //! Finds the rows whose going back would break a foreign key. One that is broken already is no concern.
 
-use super::table::{Id, UpgradedTable};
+use super::table::{Id, UpgradedTable, digest};
 use crate::failed;
+use crate::routes::json;
 use rusqlite::Connection;
+use std::collections::HashMap;
 use tidewater_model::schema::{Column, Table};
 use tidewater_model::{Result, TableId, Value};
 use tidewater_schema::sql::{commas, quote, rowid_name};
 use tidewater_schema::{DroppedKey, Effects};
-use tidewater_transfer::{Keys, each_row, first_row};
+use tidewater_transfer::{RowId, Since, each_row, first_row};
 
 /// One end of a foreign key.
 pub struct End<'a> {
     pub table: &'a Table,
-    columns: Vec<&'a Column>,
+    pub columns: Vec<&'a Column>,
 }
 
 impl<'a> End<'a> {
@@ -25,6 +27,12 @@ impl<'a> End<'a> {
         let columns: Option<_> =
             if columns.is_empty() { key.collect() } else { columns.iter().map(named).collect() };
         Some(Self { table, columns: columns? })
+    }
+
+    /// Whether it is the same table and columns, in whichever schema.
+    pub fn is(&self, other: &End<'_>) -> bool {
+        let ids = |end: &End<'_>| Vec::from_iter(end.columns.iter().map(|it| it.id));
+        self.table.id == other.table.id && ids(self) == ids(other)
     }
 
     /// Whether a migration that wrote the table may have changed what this end holds.
@@ -43,6 +51,22 @@ impl<'a> End<'a> {
 pub struct Reference<'a> {
     pub child: End<'a>,
     pub parent: End<'a>,
+}
+
+/// What has become of the rows that a foreign key referred to before the upgrade.
+#[derive(Default)]
+pub struct Parents {
+    pub since: Since,
+    /// If the key refers to other columns than the primary key, the row that had each digest of those.
+    pub holders: Option<HashMap<u64, RowId>>,
+}
+
+impl Parents {
+    fn is_stranger(&self, id: RowId, referred: &[Value]) -> bool {
+        let holder = self.holders.as_ref().map_or(Some(&id), |it| it.get(&digest(referred)));
+        let is_kept = holder == Some(&id) && !self.since.reused.contains(&id);
+        !is_kept && holder.and_then(|it| self.since.moved.get(it)) != Some(&id)
+    }
 }
 
 impl<'a> Reference<'a> {
@@ -77,12 +101,12 @@ impl<'a> Reference<'a> {
     }
 
     /// The rows to blame for the children that `wanted` leaves with no parent, or gives to a row that
-    /// has only taken their parent's id. `reused` has those ids.
+    /// has only taken their parent's key.
     pub fn culprits(
         &self,
         [current, wanted]: [&Connection; 2],
         [children, parents]: [Option<&UpgradedTable<'_>>; 2],
-        reused: &Keys,
+        earlier: &Parents,
     ) -> Result<Vec<(TableId, Id, String)>> {
         let (child, parent) = (self.child.table, self.parent.table);
         let (from, mut found) = (self.child.names("c"), Vec::new());
@@ -90,26 +114,23 @@ impl<'a> Reference<'a> {
         let rowid =
             rowid.filter(|_| !parent.without_rowid).map_or("0".into(), |it| format!("p.{it}"));
         let of_children = |values: &str| format!("SELECT {values} FROM {} c", quote(&child.name));
-        let values =
-            [format!("({})", self.find_parent(&rowid, &from)), commas(&from), ids(children)];
-        let all = format!(
-            "{} WHERE {} NOTNULL",
-            of_children(&commas(values)),
-            from.join(" NOTNULL AND ")
-        );
+        let key = json::key_columns(parent).into_iter().map(|it| format!("p.{}", quote(&it.name)));
+        let found_parent = [vec![rowid], key.collect(), self.parent.names("p")].concat();
+        let values = found_parent.iter().map(|it| format!("({})", self.find_parent(it, &from)));
+        let values = commas(values.chain([commas(&from), ids(children)]));
+        let all = format!("{} WHERE {} NOTNULL", of_children(&values), from.join(" NOTNULL AND "));
         let former_parent = self.find_parent(&ids(parents), &vec!["?".into(); from.len()]);
         each_row(wanted, &all, |row| {
+            let (id, referred) = row[..found_parent.len()].split_at(1 + parent.primary_key.len());
             // The undo itself may have made it the old row again.
-            let is_back = || {
-                let id = Id::Key(row[..1].to_vec());
-                parents.map_or(Ok(false), |it| it.is_put_back([current, wanted], &id))
-            };
+            let is_back =
+                || parents.map_or(Ok(false), |it| it.is_put_back([current, wanted], &id_from(id)));
             if row[0] != Value::Null
-                && (!reused.has(&parent.name, &[row[0].as_ref()]) || is_back()?)
+                && (!earlier.is_stranger(id_from(id).in_table(parent), referred) || is_back()?)
             {
                 return Ok(());
             }
-            let (values, id) = row[1..].split_at(from.len());
+            let (values, id) = row[found_parent.len()..].split_at(from.len());
             if let Some(children) = children {
                 let id = id_from(id);
                 let now =
@@ -126,13 +147,6 @@ impl<'a> Reference<'a> {
             Ok(())
         })?;
         Ok(found)
-    }
-
-    /// Whether it refers to an `INTEGER PRIMARY KEY`, which another row may take.
-    pub fn is_by_id(&self) -> bool {
-        let parent = self.parent.table;
-        crate::routes::json::is_keyed_by_rowid(parent)
-            && self.parent.columns.iter().any(|it| parent.primary_key.contains(&it.id))
     }
 
     /// The plus leaves the comparison to the parent's affinity, as a foreign key does.

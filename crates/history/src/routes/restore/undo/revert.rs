@@ -2,25 +2,30 @@
 
 use super::later::{Fate, Later};
 use super::left::Left;
-use super::parameters;
 use super::table::{Change, Id, Part, Row, UpgradedTable, digest};
+use super::{Undo, parameters};
 use crate::failed;
 use crate::releases::is_blank;
 use crate::routes::restore::control::Running;
 use rusqlite::{Connection, ErrorCode};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use tidewater_model::{Result, Value};
+use tidewater_schema::Access;
 use tidewater_schema::sql::{cause, commas, mentions, quote};
+
+/// How many keys of saved rows a doubt names.
+const SAVED_KEYS: usize = 20;
 
 pub struct Reverting<'a> {
     pub rows: UpgradedTable<'a>,
     pub later: Later,
     /// What may hold the values of a dropped table or column. [`Part::Row`] stands for inserted rows.
     pub inherited: Vec<Part>,
+    /// Likewise, what may hold the values of rows or cells that don't go back.
+    pub held: BTreeSet<Part>,
     /// An index's triggers on another table read it, so its rows are deleted as late as can be.
     pub is_looked_up: bool,
-    /// It is not being undone, and only tells which of its rows are still missing.
-    pub is_witness: bool,
+    keeps_saved: bool,
     /// The rows whose going back breaks a constraint, with its message.
     refused: HashMap<u64, String>,
     /// Set once the search for those has been given up.
@@ -36,11 +41,18 @@ pub struct Tried {
     pub left: Left,
     /// Unless this is empty, the copy is of no use.
     pub refused: Vec<(Id, String)>,
-    pub reverted: u64,
-    /// Whether a client may have set one of those to the values that the upgrade had left.
-    pub reverts_saved: bool,
-    /// The rows that the upgrade deleted, and that don't go back.
-    pub stranded: Vec<Row>,
+    /// The columns in which cells go back, and [`Part::Row`] if whole rows do.
+    pub reverted: BTreeSet<Part>,
+    /// Whether rows that the upgrade deleted come back, and whether those that it inserted go.
+    inserts: bool,
+    pub deletes: bool,
+    pub saved: Saved,
+    /// Whether something that the upgrade changed has been written since, or stays.
+    pub is_partial: bool,
+    /// Whether an earlier restore has put something back.
+    pub has_undone: bool,
+    /// Whether the old values of a cell that the upgrade set, and of a row that it deleted, don't go back.
+    pub strands: [bool; 2],
     /// The columns that the upgrade added and filled.
     pub filled: Vec<usize>,
     /// The id that each row had that has come back under another rowid, by its new one.
@@ -53,15 +65,46 @@ pub struct Tried {
     seen: HashMap<u64, u32>,
 }
 
+/// The rows that go back, though a client may have set them to the values that the upgrade had left.
+#[derive(Default)]
+pub struct Saved {
+    pub count: usize,
+    pub keys: Vec<Id>,
+}
+
+impl Tried {
+    /// What the undo writes to the table.
+    pub fn writes(&self, rows: &UpgradedTable<'_>) -> Access {
+        let id = rows.table.id;
+        let is_set =
+            |at: &usize| [Part::Cell(*at), Part::Row].iter().any(|it| self.reverted.contains(it));
+        Access {
+            tables: [id].into(),
+            updates: (1..=rows.columns.len())
+                .filter(is_set)
+                .map(|at| (id, rows.column(at).id))
+                .collect(),
+            inserts: self.inserts.then_some(id).into_iter().collect(),
+            removes: self.deletes.then_some(id).into_iter().collect(),
+            ..Access::default()
+        }
+    }
+}
+
 impl<'a> Reverting<'a> {
-    pub fn new(rows: UpgradedTable<'a>, later: Later, listed: usize) -> Self {
+    pub fn new(
+        rows: UpgradedTable<'a>,
+        later: Later,
+        Undo { listed, keeps_saved, .. }: Undo<'_>,
+    ) -> Self {
         let on_conflict = if mentions(&rows.table.sql, "CONFLICT") { "OR ABORT" } else { "" };
         Self {
             rows,
             later,
             inherited: Vec::new(),
             is_looked_up: false,
-            is_witness: false,
+            held: BTreeSet::new(),
+            keeps_saved,
             refused: HashMap::new(),
             all_refused: None,
             listed,
@@ -69,11 +112,7 @@ impl<'a> Reverting<'a> {
         }
     }
 
-    pub fn witness(rows: UpgradedTable<'a>, later: Later) -> Self {
-        Self { is_witness: true, all_refused: Some(String::new()), ..Self::new(rows, later, 0) }
-    }
-
-    pub fn is_refused(&self, id: &Id) -> bool {
+    fn is_refused(&self, id: &Id) -> bool {
         self.all_refused.is_some() || self.refused.contains_key(&id.digest())
     }
 
@@ -93,8 +132,15 @@ impl<'a> Reverting<'a> {
             running.check()?;
             let now = self.rows.now.find(current, &change.id)?;
             let Some((now, target)) = self.judge(&change, now, &mut tried) else { return Ok(()) };
-            tried.reverted += 1;
-            tried.reverts_saved |= self.later.may_have_chosen(&change);
+            tried.inserts |= now.is_none();
+            tried.deletes |= target.is_none();
+            if self.later.may_have_chosen(&change) {
+                tried.saved.count += 1;
+                tried
+                    .saved
+                    .keys
+                    .extend((tried.saved.count <= SAVED_KEYS).then(|| change.id.clone()));
+            }
             let failure = match (&now, &target) {
                 (_, None) if self.is_looked_up => {
                     tried.doomed.push(change.id.clone());
@@ -126,13 +172,13 @@ impl<'a> Reverting<'a> {
         Ok(())
     }
 
-    fn is_inherited(&self, change: &Change, part: Part) -> bool {
+    /// Whether putting a part back would overwrite a value in one of the places that are `listed`.
+    fn overwrites(&self, change: &Change, part: Part, is_listed: impl Fn(&Part) -> bool) -> bool {
         let Some(new) = &change.new else { return false };
-        let holds =
-            |at: usize| self.inherited.contains(&Part::Cell(at)) && !is_blank(new[at].as_ref());
+        let holds = |at: usize| is_listed(&Part::Cell(at)) && !is_blank(new[at].as_ref());
         match part {
             Part::Cell(at) => holds(at),
-            Part::Row if change.old.is_none() => self.inherited.contains(&part),
+            Part::Row if change.old.is_none() => is_listed(&part),
             Part::Row => self.rows.cells(change).any(holds),
         }
     }
@@ -176,7 +222,10 @@ impl<'a> Reverting<'a> {
         let is_keyless = change.id.is_rowid() && change.new.is_none();
         for part in self.later.parts(&self.rows, change) {
             let is_back = part.is_alike(change.old.as_ref(), now.as_ref());
-            match self.later.fate(self.rows.table, change, part, now.as_ref()) {
+            let fate = self.later.fate(self.rows.table, change, part, now.as_ref());
+            tried.is_partial |= fate == Fate::Written && !is_keyless;
+            tried.has_undone |= matches!(fate, Fate::Undone | Fate::Settled);
+            match fate {
                 Fate::Undone | Fate::Settled => {}
                 _ if is_keyless => match self.fate_by_values(change, tried) {
                     Fate::Intact if !is_back => back.push(part),
@@ -193,23 +242,34 @@ impl<'a> Reverting<'a> {
         // Whatever has its rowid now is another row.
         now = now.filter(|_| !is_keyless);
         let refusal = self.refused.get(&change.id.digest()).or(self.all_refused.as_ref());
-        let refusal = refusal.filter(|_| !back.is_empty()).inspect(|_| left.append(&mut back));
-        let inherited = Vec::from_iter(back.extract_if(.., |it| self.is_inherited(change, *it)));
-        left.extend(&inherited);
+        let mut why = refusal.filter(|_| !back.is_empty()).map(String::as_str);
+        if self.keeps_saved && !back.is_empty() && self.later.may_have_chosen(change) {
+            why = Some("a client has saved it since");
+        }
+        left.extend(back.extract_if(.., |_| why.is_some()));
+        let mut keep = |is_listed: &dyn Fn(&Part) -> bool, reason| {
+            for part in back.extract_if(.., |it| self.overwrites(change, *it, is_listed)) {
+                left.push(part);
+                why = Some(reason);
+            }
+        };
+        keep(
+            &|it| self.inherited.contains(it),
+            "it may be all that is left of a dropped table or column",
+        );
+        keep(&|it| self.held.contains(it), "it may be the only copy of a value that can't go back");
         if !left.is_empty() {
-            let why = match (&change.new, &now) {
-                _ if !inherited.is_empty() => {
-                    "it may be all that is left of a dropped table or column"
-                }
+            let why = why.unwrap_or(match (&change.new, &now) {
                 _ if is_keyless => "a row with its values has been inserted since",
                 (None, _) => "its key has been used since",
                 (_, None) => "it has been deleted since",
                 _ => "it has been written since",
-            };
-            let why = refusal.map_or(why, String::as_str);
+            });
             tried.left.add((&self.rows, self.listed), (change, now.as_ref()), &left, why);
-            tried.stranded.extend(change.old.iter().filter(|_| change.new.is_none()).cloned());
+            tried.is_partial = true;
+            tried.strands[usize::from(change.new.is_none())] |= change.old.is_some();
         }
+        tried.reverted.extend(&back);
         let mut target = now.clone();
         for part in &back {
             match (part, target.as_mut().zip(change.old.as_ref())) {

@@ -8,14 +8,13 @@ use crate::namesakes::name_in;
 use crate::routes::json;
 use rusqlite::{Connection, OptionalExtension};
 use std::collections::BTreeSet;
-use std::hash::{DefaultHasher, Hasher};
 use tidewater_lake::StoredRow;
 use tidewater_model::schema::{Column, Table};
 use tidewater_model::{ColumnId, Result, Value};
 use tidewater_schema::Effects;
 use tidewater_schema::sql::definition::is_constant;
 use tidewater_schema::sql::{quote, rowid_name, same_value};
-use tidewater_transfer::{each_row, first_row, is_same, select_values};
+use tidewater_transfer::{RowId, each_row, first_row, is_same, select_values};
 
 pub type Row = Vec<Value>;
 
@@ -45,16 +44,18 @@ impl Id {
         }
     }
 
+    pub fn in_table(&self, table: &Table) -> RowId {
+        let values = Vec::from_iter(self.values().iter().map(Value::as_ref));
+        RowId::new(&table.name, values[0], if self.is_rowid() { &[] } else { &values })
+    }
+
     pub fn digest(&self) -> u64 {
         digest(self.values()) ^ u64::from(self.is_rowid())
     }
 }
 
 pub fn digest(values: &[Value]) -> u64 {
-    let (mut bytes, mut hasher) = (Vec::new(), DefaultHasher::new());
-    values.iter().for_each(|value| value.as_ref().encode(&mut bytes));
-    hasher.write(&bytes);
-    hasher.finish()
+    tidewater_transfer::digest(values.iter().map(Value::as_ref))
 }
 
 /// The least that goes back by itself.

@@ -111,11 +111,11 @@ fn target([schema, later]: [&Schema; 2], tokens: &Tokens, at: usize) -> Option<V
     [Some(kept.name.clone())].into_iter().chain(columns).collect()
 }
 
-/// The table with rowids in whose place the upgrade made this one.
+/// The table in whose place the upgrade made this one.
 pub fn forerunner(sides: &Sides, table: TableId) -> Option<&Table> {
     let name = &sides.left.tables.iter().find(|it| it.id == table)?.name;
     let mut wiped = sides.found.tables.iter().filter(|it| sides.wiped.contains(&it.id));
-    wiped.find(|it| it.id != table && !it.without_rowid && it.name.eq_ignore_ascii_case(name))
+    wiped.find(|it| it.id != table && it.name.eq_ignore_ascii_case(name))
 }
 
 /// Lets what the upgrade `found` be read by the new ids too.

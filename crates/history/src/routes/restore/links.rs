@@ -1,0 +1,169 @@
+//! Finds the tables that follow others, by compiling each table's writes with its triggers, and then
+//! with the actions of foreign keys. That sees through views.
+
+use super::files::Source;
+use crate::copy::Copy;
+use crate::file::OpenFile;
+use crate::releases::owner_name;
+use crate::{Shared, failed, tables};
+use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_ENABLE_TRIGGER};
+use rusqlite::hooks::{AuthContext, Authorization};
+use std::sync::Arc;
+use std::sync::mpsc::channel;
+use tidewater_lake::Database;
+use tidewater_model::changes::Op;
+use tidewater_model::schema::Table;
+use tidewater_model::{Result, TableId};
+use tidewater_schema::sql::{commas, quote};
+use tidewater_schema::{Access, Captured, Tables, Touch};
+use tidewater_transfer::content_of;
+
+/// A kind of write to the feeder that may write to the follower.
+#[derive(PartialEq)]
+pub struct Link {
+    pub feeder: String,
+    pub follower: String,
+    /// What a record has of the feeder after such a write. A change of key is a delete and an insert.
+    pub causes: &'static [Op],
+    /// What it may then have of the follower.
+    pub effects: Vec<Op>,
+    pub is_virtual: bool,
+    /// Otherwise it is a foreign key's action.
+    pub is_trigger: bool,
+    /// The tables whose other rows the triggers look at, apart from the follower.
+    pub reads: Vec<String>,
+}
+
+#[derive(Default)]
+pub struct Links {
+    pub then: Vec<Link>,
+    pub now: Vec<Link>,
+    /// The tables of both states. An app's table has today's name in both.
+    pub tables: [Vec<Table>; 2],
+}
+
+impl Links {
+    pub fn between(
+        Source { shared, past, scope, .. }: Source<'_>,
+        current: &Database,
+    ) -> Result<Self> {
+        if scope.is_everything() {
+            return Ok(Self::default());
+        }
+        let stored =
+            |it: &Database| tables::stored(shared.release(it.app, it.version)?.app.as_ref(), it);
+        let (old, today) = (stored(past)?, stored(current)?);
+        let renamed = |table: &Table| {
+            let now = today.iter().find(|it| it.id == table.id && it.id.belongs_to_app());
+            now.unwrap_or(table).clone()
+        };
+        let named = Vec::from_iter(old.iter().map(renamed));
+        let then = compile(shared, past, [&old, &named])?;
+        Ok(Self { then, now: compile(shared, current, [&today; 2])?, tables: [named, today] })
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Link> + Clone {
+        self.now.iter().chain(self.then.iter().filter(|it| !self.now.contains(it)))
+    }
+}
+
+/// `stored` are the state's tables, and `named` the same with the names that the links are to have.
+fn compile(shared: &Shared, state: &Database, [stored, named]: [&[Table]; 2]) -> Result<Vec<Link>> {
+    let mut file = OpenFile::new(shared, &Copy::new(shared, Arc::new(state.clone()))?.store)?;
+    // An R*Tree can't be opened without its root.
+    for nodes in stored.iter().filter(|it| it.shadow && it.name.ends_with("_node")) {
+        let root =
+            format!("INSERT OR IGNORE INTO {} VALUES (1, zeroblob(1024))", quote(&nodes.name));
+        file.connection.execute(&root, []).map_err(failed)?;
+    }
+    file.stop_loading()?;
+    let (file, captured) =
+        (&mut file.connection, Vec::from_iter(stored.iter().map(Captured::from)));
+    let all = Vec::from_iter(&captured);
+    let known = Tables::read(file, [all.clone(), all.clone()]).map_err(failed)?;
+    let (sender, touches) = channel();
+    let note = move |context: AuthContext<'_>| {
+        Touch::of(&context).into_iter().for_each(|touch| _ = sender.send(touch));
+        Authorization::Allow
+    };
+    file.authorizer(Some(note)).map_err(failed)?;
+    let mut links = Vec::new();
+    for is_trigger in [true, false] {
+        file.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, is_trigger).map_err(failed)?;
+        file.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, !is_trigger).map_err(failed)?;
+        let tables = || stored.iter().zip(named).filter(|it| it.0.id != TableId::SEQUENCE);
+        for (table, feeder) in tables().filter(|it| !it.0.shadow) {
+            for (causes, sql) in writes(table, is_trigger) {
+                touches.try_iter().for_each(drop);
+                let access = match Access::of(file, &sql, &known, || touches.try_iter().collect()) {
+                    Ok(access) => access,
+                    // One of the triggers is broken, and another write may still fire the rest.
+                    Err(_) if is_trigger => Access::to_all(&all),
+                    // SQLite refuses every write that such a key concerns.
+                    Err(_) => continue,
+                };
+                for (own, follower) in tables().filter(|it| access.writes(it.0.id)) {
+                    let name = owner_name(follower);
+                    let is_read = |it: &&Table| {
+                        let read =
+                            if it.id == table.id { &access.revisits } else { &access.sources };
+                        read.contains(&it.id) && owner_name(it) != name
+                    };
+                    let link = Link {
+                        feeder: feeder.name.clone(),
+                        follower: name.into(),
+                        causes,
+                        effects: effects(&access, [table, own], causes),
+                        is_virtual: own.shadow,
+                        is_trigger,
+                        reads: named
+                            .iter()
+                            .filter(is_read)
+                            .map(|it| owner_name(it).into())
+                            .collect(),
+                    };
+                    // An index with a `content` table goes back with that table.
+                    let has_content = own.shadow
+                        && content_of(file, owner_name(own))?.is_some_and(|it| !it.is_empty());
+                    if !link.effects.is_empty() && !has_content && links.last() != Some(&link) {
+                        links.push(link);
+                    }
+                }
+            }
+        }
+    }
+    Ok(links)
+}
+
+/// A statement for each kind of write. A trigger fires even if a key is set to the value that it has.
+fn writes(table: &Table, is_trigger: bool) -> Vec<(&'static [Op], String)> {
+    let name = quote(&table.name);
+    let update = |with_key: bool| {
+        let columns = table.columns.iter().filter(|it| it.generated.is_none());
+        let columns = columns.filter(|it| with_key || !table.primary_key.contains(&it.id));
+        let sets = commas(columns.map(|it| format!("{} = ?1", quote(&it.name))));
+        format!("UPDATE {name} NOT INDEXED SET {sets}")
+    };
+    vec![
+        (&[Op::Insert], format!("INSERT INTO {name} DEFAULT VALUES")),
+        (&[Op::Update], update(is_trigger)),
+        (&[Op::Delete, Op::Insert], update(true)),
+        (&[Op::Delete], format!("DELETE FROM {name} NOT INDEXED")),
+    ]
+}
+
+/// The statement's own write is none of them.
+fn effects(access: &Access, [feeder, follower]: [&Table; 2], causes: &[Op]) -> Vec<Op> {
+    let (id, is_own) = (follower.id, feeder.id == follower.id);
+    let sets = |column| access.updates.contains(&(id, column));
+    let sets_key = !is_own && follower.primary_key.iter().copied().any(sets);
+    let may = |op: &Op| match op {
+        _ if follower.shadow => true,
+        _ if is_own && (causes.contains(op) || causes.len() > 1) => false,
+        Op::Insert => access.inserts.contains(&id) || sets_key,
+        Op::Update => follower.columns.iter().any(|it| sets(it.id)),
+        Op::Delete if is_own => access.deletes.contains(&id),
+        Op::Delete => access.removes.contains(&id) || sets_key,
+    };
+    [Op::Insert, Op::Update, Op::Delete].into_iter().filter(may).collect()
+}

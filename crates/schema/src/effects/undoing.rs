@@ -1,0 +1,67 @@
+//! What an undo needs to know of the migration that it undoes, and of those that came after.
+
+use super::{Access, Effect, Effects};
+use crate::App;
+use crate::plan::{Action, Merge, Plan, Stage};
+use crate::sql::Tokens;
+use crate::sql::copy::{CopyStatement, Source};
+use crate::sql::insert::Insert;
+use std::collections::BTreeSet;
+use tidewater_model::{Result, TableId, Version};
+
+impl Effects {
+    /// The inserts and updates that may take a table's values elsewhere. With `of_removed`, only the
+    /// values of the rows that it removes count, and other rows of the same table may get them too.
+    pub fn copies_of(&self, table: TableId, of_removed: bool) -> Access {
+        let last = self.statements.iter().rposition(|it| it.all.removes.contains(&table));
+        let last = last.filter(|_| of_removed && !self.copies(table));
+        let (mut copies, mut holders) = (Access::default(), BTreeSet::new());
+        for (at, Effect { all, is_copy, .. }) in self.statements.iter().enumerate() {
+            let is_passed_on = !all.sources.is_disjoint(&holders);
+            if is_passed_on || (all.sources.contains(&table) && last.is_none_or(|it| at <= it)) {
+                let mixes_rows = is_passed_on || (!is_copy && all.revisits.contains(&table));
+                let is_elsewhere = |it: TableId| it != table || (of_removed && mixes_rows);
+                copies.inserts.extend(all.inserts.iter().filter(|it| is_elsewhere(**it)));
+                copies.updates.extend(all.updates.iter().filter(|it| is_elsewhere(it.0)));
+                holders.extend(copies.written().filter(|it| *it != table));
+            }
+        }
+        copies
+    }
+}
+
+impl App {
+    /// Whether a version's migration leaves the same rows if `writes` come before it or after it.
+    pub fn commutes_with(&self, version: Version, writes: &Access) -> Result<bool> {
+        let stages = Plan::of(&self.version(version).expect("a database has run it"))?.stages;
+        let merges = stages.iter().filter_map(|it| it.merge.as_ref());
+        let converted = merges.filter(|it| !only_repeats(&stages, it, writes));
+        let converted = BTreeSet::from_iter(converted.map(|it| it.table));
+        Ok(self.effects(version)?.statements.iter().all(|Effect { own, all, is_copy }| {
+            let is_plain = *is_copy && own.inserts.is_disjoint(&converted) && own == all;
+            is_plain || all.written().next().is_none() || all.commutes_with(writes)
+        }))
+    }
+}
+
+/// Whether a rebuild takes every row, and gives no column another value than it had, NULLs aside. A
+/// constant for a new column matters only if `writes` insert rows, which would lack it.
+fn only_repeats(stages: &[Stage], merge: &Merge, writes: &Access) -> bool {
+    let steps = stages.iter().flat_map(|stage| stage.steps.iter().map(move |it| (stage, it)));
+    let copies = steps.filter_map(|(stage, step)| {
+        let Action::Run { sql, .. } = &step.action else { return None };
+        let (old, new) = (stage.schema.table(merge.table)?, stage.schema.table(merge.replacement)?);
+        let fills_it = Insert::of(&Tokens::new(sql))?.table.eq_ignore_ascii_case(&new.name);
+        fills_it.then(|| CopyStatement::read(sql, old, new))
+    });
+    let [copy] = &Vec::from_iter(copies)[..] else { return false };
+    copy.filter.is_none()
+        && copy.on_conflict.is_none()
+        && copy.sources.iter().all(|(new, source)| match source {
+            Source::Plain(id) | Source::Filled(id) | Source::Cast(id, _) => {
+                merge.unchanged.contains(id) && merge.columns.contains(&(*new, *id))
+            }
+            Source::Computed(ids) => ids.is_empty() && !writes.inserts.contains(&merge.table),
+            Source::Unknown => false,
+        })
+}
