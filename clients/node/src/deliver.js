@@ -93,9 +93,7 @@ function isRepeatable(kind) {
  * @param {Reply} reply
  */
 function isPassingRefusal(kind, { status, body }) {
-  return (
-    NOT_APPLIED.has(status) || (kind === "whole" && body.includes('"code":"BUFFER_FULL"'))
-  );
+  return NOT_APPLIED.has(status) || (kind === "whole" && body.includes('"code":"BUFFER_FULL"'));
 }
 
 /**

@@ -25,26 +25,25 @@ const sqlOf = (client) => async (sql) =>
   (await client.execute(sql)).rows.map((row) => Array.from(row));
 
 /** @type {(remote: Remote, path?: string) => Promise<Phone>} */
-const inPython =
-  async ({ url, authToken }, path = newPath()) => {
-    const command = ["python/phone.py", path, url, authToken];
-    const child = spawn(".venv/bin/python", command, {
-      stdio: ["pipe", "pipe", "inherit"],
-    });
-    const replies = createInterface(child.stdout)[Symbol.asyncIterator]();
-    const ask = async (/** @type {string | null} */ sql) => {
-      child.stdin.write(`${JSON.stringify(sql)}\n`);
-      const { rows, error } = JSON.parse((await replies.next()).value);
-      if (error) throw new Error(error);
-      return rows;
-    };
-    const ended = once(child, "exit");
-    return {
-      sql: ask,
-      sync: () => ask(null),
-      close: () => child.kill() && ended,
-    };
+const inPython = async ({ url, authToken }, path = newPath()) => {
+  const command = ["python/phone.py", path, url, authToken];
+  const child = spawn(".venv/bin/python", command, {
+    stdio: ["pipe", "pipe", "inherit"],
+  });
+  const replies = createInterface(child.stdout)[Symbol.asyncIterator]();
+  const ask = async (/** @type {string | null} */ sql) => {
+    child.stdin.write(`${JSON.stringify(sql)}\n`);
+    const { rows, error } = JSON.parse((await replies.next()).value);
+    if (error) throw new Error(error);
+    return rows;
   };
+  const ended = once(child, "exit");
+  return {
+    sql: ask,
+    sync: () => ask(null),
+    close: () => child.kill() && ended,
+  };
+};
 
 /** @type {Record<string, (remote: Remote, path?: string) => Promise<Phone>>} */
 const CLIENTS = {

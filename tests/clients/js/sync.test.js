@@ -148,7 +148,14 @@ describe("on a healthy cluster", { concurrency: true }, () => {
 
   test("a token syncs only its own database, and can be revoked", async (t) => {
     const [db, other] = [await workspace(FIELD), await createDatabase()];
-    for (const path of ["sync/pull", "sync/push", "sync/turso-cursor", "info", "export/1", "sync/1/1/2"]) {
+    for (const path of [
+      "sync/pull",
+      "sync/push",
+      "sync/turso-cursor",
+      "info",
+      "export/1",
+      "sync/1/1/2",
+    ]) {
       const method = /^sync\/[a-z]/.test(path) ? "POST" : "GET";
       const status = async (/** @type {string} */ token, url = db.url) =>
         (

@@ -194,9 +194,5 @@ async function result(request, holder, overtaken) {
   ];
   const lines = rows.slice(0, ROWS_SHOWN).map((values) => row(values.map((value) => cell(value))));
   const more = `These are the first ${ROWS_SHOWN}. The download has them all.`;
-  return card(
-    heading,
-    table(columns, lines),
-    rows.length > ROWS_SHOWN && h("footer", "", more),
-  );
+  return card(heading, table(columns, lines), rows.length > ROWS_SHOWN && h("footer", "", more));
 }
