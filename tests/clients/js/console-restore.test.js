@@ -152,7 +152,8 @@ describe("the console's restore", { concurrency: 2 }, () => {
     await client.execute(`WITH RECURSIVE n(i) AS (SELECT 1 UNION SELECT i + 1 FROM n LIMIT 150)
       INSERT INTO jobs SELECT i, 'Lost' FROM n`);
     const good = await mark();
-    await client.batch(["DELETE FROM jobs", "INSERT INTO jobs VALUES (200, 'Since')"]);
+    await client.execute("DELETE FROM jobs");
+    await client.execute("INSERT INTO jobs VALUES (200, 'Since')");
     const page = await open(t, `${link}?at=${good}&tab=restore`);
     await page.getByText("Show more").click();
     assert.equal((await texts(page, "tr.insert")).length, 150);
@@ -228,6 +229,44 @@ describe("the console's restore", { concurrency: 2 }, () => {
     await page.getByText("Preview undoing this").click();
     assert.deepEqual(await texts(page, "del, ins"), ["Pump", "Spoilt"]);
     assert.deepEqual(await texts(page, "tr.delete"), []);
+  });
+
+  test("undoes a restore of two tables in just those", async (t) => {
+    const { client, mark, link } = await workspaceOf(`${JOBS}; CREATE TABLE parts (name);
+      CREATE TABLE notes (body)`);
+    await client.executeMultiple(
+      "INSERT INTO jobs VALUES (1, 'Pump'); INSERT INTO parts VALUES (2)",
+    );
+    const good = await mark();
+    await client.executeMultiple("DELETE FROM jobs; DELETE FROM parts");
+    const page = await open(t, `${link}?at=${good}&tab=restore&deleted=1`);
+    await confirm(page);
+    await page.getByText("See it now").waitFor();
+    await client.execute("INSERT INTO notes VALUES ('newer')");
+    await page.getByText("Preview undoing this").click();
+    await confirm(page);
+    await page.getByText("Every change in jobs, parts since").and(page.locator("strong")).waitFor();
+    const counts = ["jobs", "parts", "notes"].map((it) => `(SELECT count(*) FROM ${it})`);
+    const [found] = (await client.execute(`SELECT ${counts.join(" || ")}`)).rows;
+    assert.equal(found?.[0], "001");
+  });
+
+  test("goes from a bad write to before it, and asks about each doubt", async (t) => {
+    const { client, link } = await workspaceOf(`${JOBS}; CREATE TABLE log (title);
+      CREATE TRIGGER gone AFTER DELETE ON jobs BEGIN INSERT INTO log VALUES (old.title); END`);
+    await client.execute("INSERT INTO jobs VALUES (1, 'Pump')");
+    await client.execute("DELETE FROM jobs");
+    const page = await open(t, `${link}?tab=changes`);
+    await page.getByText("Restore to before this").click();
+    await page.getByLabel("Tables to restore").selectOption("jobs");
+    await page.getByText("This restore may leave log wrong").waitFor();
+    await page.getByRole("link", { name: "Restore log too" }).waitFor();
+    assert.ok(await page.getByRole("button", { name: "Restore…" }).isDisabled());
+    await page.getByLabel("Accept follows:log").check();
+    await confirm(page);
+    await page.getByText("See it now").waitFor();
+    const { rows } = await client.execute("SELECT title FROM jobs UNION ALL SELECT title FROM log");
+    assert.equal(rows.length, 2);
   });
 
   test("says how many rows it left out, and that later writes stay", async (t) => {

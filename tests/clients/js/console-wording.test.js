@@ -83,7 +83,7 @@ describe("the console", { concurrency: 2 }, () => {
     await page.getByText("jobs where code = 007").waitFor();
   });
 
-  test("previews undoing the restore of a dropped table", async (t) => {
+  test("says how to undo the restore of a dropped table, and offers no wider restore", async (t) => {
     const { client, mark, link } = await workspaceOf(JOBS);
     await client.executeMultiple("CREATE TABLE mine(a); INSERT INTO mine VALUES ('Pump')");
     const before = await mark();
@@ -92,8 +92,8 @@ describe("the console", { concurrency: 2 }, () => {
     for (const name of ["Restore…", "Restore"]) {
       await page.getByRole("button", { name, exact: true }).click();
     }
-    await page.getByText("Preview undoing this").click();
-    await page.getByText(/DROP TABLE.*mine/i).waitFor();
+    await page.getByText("To undo this, drop the table again.").waitFor();
+    assert.equal(await page.getByText("Preview undoing this").count(), 0);
   });
 
   test("previews the cells of a dropped table that older clients write", async (t) => {

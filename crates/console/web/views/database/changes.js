@@ -42,12 +42,15 @@ export async function changes(page) {
   const moment = (/** @type {{at: string, state: State}} */ end) =>
     h("strong", "", describeMoment(end.at, end.state.time));
   const isSinceLeftOut = isOld && other.moment !== log.to.moment;
+  const isOneRecord = isSameDatabase && to.state.lsn === from.state.lsn + 1;
+  const before = withParams(location.pathname, { at: from.state.moment, tab: "restore" });
   const bar = h(
     "div",
     "toolbar",
     h("span", "", "From ", moment(from), " to ", moment(to)),
     h("span", "spacer"),
     only && linkButton("All tables", here({ table: null })),
+    isOneRecord && linkButton("Restore to before this", before),
     isSinceLeftOut && linkButton("Compare with the latest", here({ against: null })),
     momentField("against", "Compare with", (against) => go(here({ against })), state.moment),
   );

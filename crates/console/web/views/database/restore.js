@@ -13,6 +13,10 @@ import { forgetLog, whose } from "./log.js";
 
 /** @import {Page} from "./page.js" */
 /** @typedef {{version: number, loses: boolean, differs: boolean, left_out: boolean, tables: any[], dropped: string[]}} Release */
+/** @typedef {{name: string, table: string, reason: string}} Doubt */
+
+/** How a reply marks a table that only older versions have. */
+const DROPPED = " (dropped)";
 
 /**
  * The restore that was just made, for the one view that follows it. It isn't in the address, so
@@ -23,13 +27,26 @@ let done;
 
 /** What the address says to restore. */
 function choices() {
-  const { only, deleted, with: kept, without } = params();
+  const { only, several, deleted, with: kept, without } = params();
   const versions = (/** @type {string | undefined} */ list) => list?.split(",").map(Number) ?? [];
   return {
-    table: only,
+    /** @type {string[] | undefined} */
+    table: several ? JSON.parse(several) : only ? [only] : undefined,
     only_deleted: !!deleted,
     with_releases: versions(kept),
     without_releases: versions(without),
+  };
+}
+
+/**
+ * The part of an address that picks these tables, or all if there are none.
+ * @param {string[]} names
+ */
+function picking(names) {
+  const isOne = names.length === 1;
+  return {
+    only: isOne ? names[0] : null,
+    several: names.length > 1 ? JSON.stringify(names) : null,
   };
 }
 
@@ -51,15 +68,15 @@ export async function restore({ past }) {
     // Another choice may be what it takes.
     return card([...title, ...filters([])], errorNotice(error));
   }
-  /** @type {{current: any, schema: string[], columns: string[], tables: any[], releases: Release[]}} */
-  const { current, schema, columns, tables, releases } = preview;
+  /** @type {{current: any, schema: string[], columns: string[], tables: any[], releases: Release[], doubts: Doubt[]}} */
+  const { current, schema, columns, tables, releases, doubts } = preview;
 
   const isEmpty = !schema.length && !tables.length;
   const isUndecided = releases.some((release) => !decision(release));
   const address = location.href;
   const dialog = confirmation({
     name,
-    request,
+    request: { ...request, accept: doubts.map((doubt) => doubt.name) },
     previewed: current.lsn,
     warning: `${scope(request)} since ${then} will be undone${except(tables)}, and its users will see that at once.`,
     onRestored: (restored) => {
@@ -71,8 +88,13 @@ export async function restore({ past }) {
       for (const type of ["popstate", NAVIGATED]) addEventListener(type, forget, { once: true });
     },
   });
-  const start = { className: "danger", disabled: isUndecided, onclick: () => dialog.showModal() };
-  const heading = [...title, ...filters(tables), !isEmpty && h("button", start, "Restore…")];
+  const start = { className: "danger", onclick: () => dialog.showModal() };
+  const button = h("button", start, "Restore…");
+  // No link can accept a doubt: the user ticks each one's box.
+  const boxes = doubts.map(() => h("input", { type: "checkbox", onchange: () => offer() }));
+  const offer = () => (button.disabled = isUndecided || boxes.some((box) => !box.checked));
+  offer();
+  const heading = [...title, ...filters(tables), !isEmpty && button];
   const lines = tables.map((counts) => {
     const skipped = `${count(counts.left_out ?? 0, "row")} can't be put back, and will be left out`;
     const note = counts.left_out > 0 && h("span", "alarming", skipped);
@@ -86,6 +108,7 @@ export async function restore({ past }) {
     : `${likeness(request)}${apart}. Pick an earlier moment above.`;
   const summary = card(
     heading,
+    doubts.map((doubt, n) => doubtNotice(doubt, boxes[n])),
     changing.map(releaseNotice),
     dropping.map(droppedNotice),
     columns.map((sentence) => h("div", "notice warn", h("strong", "", sentence))),
@@ -111,7 +134,7 @@ function forget() {
 
 /** @param {ReturnType<typeof choices>} request */
 function scope({ table, only_deleted: onlyDeleted }) {
-  return `Every ${onlyDeleted ? "deletion" : "change"}${table ? ` in ${table}` : ""}`;
+  return `Every ${onlyDeleted ? "deletion" : "change"}${table ? ` in ${table.join(", ")}` : ""}`;
 }
 
 /**
@@ -119,8 +142,9 @@ function scope({ table, only_deleted: onlyDeleted }) {
  * @param {ReturnType<typeof choices>} request
  */
 function likeness({ table, only_deleted: onlyDeleted }) {
-  if (onlyDeleted) return `No row${table ? ` of ${table}` : ""} has been deleted since then`;
-  return `${table ?? "It"} holds the same rows now as it did then`;
+  if (onlyDeleted)
+    return `No row${table ? ` of ${table.join(", ")}` : ""} has been deleted since then`;
+  return `${table?.join(", ") ?? "It"} holds the same rows now as it did then`;
 }
 
 /** @param {{left_out?: number}[]} tables */
@@ -131,16 +155,19 @@ function except(tables) {
 
 /** @param {{table: string}[]} tables */
 function filters(tables) {
-  const { only = "", deleted = "" } = params();
-  const current = tables.map(({ table }) => table).filter((name) => !name.endsWith(" (dropped)"));
-  const names = new Set([...current, ...(only ? [only] : [])]);
+  const { deleted = "" } = params();
+  const picked = choices().table ?? [];
+  const current = tables.map(({ table }) => table).filter((name) => !name.endsWith(DROPPED));
+  const names = new Set([...current, ...picked]);
   const which = [["", "All tables"], ...[...names].map((name) => [name, `Only ${name}`])];
+  const chosen = picked.join(", ");
+  if (picked.length > 1) which.push([chosen, `Only ${chosen}`]);
   const kinds = [
     ["", "Undo every change"],
     ["1", "Only bring back deleted rows"],
   ];
   return [
-    select("Tables to restore", which, only, (only) => go(here({ only }))),
+    select("Tables to restore", which, chosen, (name) => go(here(picking(name ? [name] : [])))),
     select("Changes to undo", kinds, deleted, (deleted) => go(here({ deleted }))),
   ];
 }
@@ -149,6 +176,21 @@ function filters(tables) {
 function decision(/** @type {Release} */ { version, loses, differs, left_out: isLeftOut }) {
   if (isLeftOut) return "without";
   return !(loses || differs) || choices().with_releases.includes(version) ? "with" : "";
+}
+
+/** @type {(doubt: Doubt, box: HTMLInputElement | undefined) => HTMLElement} */
+function doubtNotice({ name, table, reason }, box) {
+  const { table: picked, only_deleted: onlyDeleted } = choices();
+  const mayAdd = name.startsWith("follows:") && !onlyDeleted && picked && !picked.includes(table);
+  return h(
+    "div",
+    "notice warn",
+    h("strong", "", `This restore may leave ${table} wrong`),
+    h("span", "", `${reason}.`),
+    h("span", "spacer"),
+    mayAdd && linkButton(`Restore ${table} too`, here(picking([...picked, table]))),
+    h("label", "", box, ` Accept ${name}`),
+  );
 }
 
 /** @param {Release} release */
@@ -201,12 +243,14 @@ function outcomeOf(name, then, request) {
     const before = `r${lsn - 1}${whose(request.at)}`;
     // Tables that the restore left alone are left alone by its undoing.
     const written = tables.filter((it) => it.inserted + it.updated + it.deleted > 0);
-    const isOne = request.only_deleted && written.length === 1;
-    const only = isOne ? written[0].table : request.table;
-    // Only a restore of everything drops a table.
+    const names = written.map((it) => it.table).filter((name) => !name.endsWith(DROPPED));
+    const covered = request.table && !request.only_deleted ? request.table : names;
+    const isWhole = !request.table && !request.only_deleted;
+    const undo = { at: before, tab: "restore", ...picking(isWhole ? [] : covered) };
+    // Only a restore of everything drops a table, and that would take other tables' newer rows too.
     const does = (/** @type {RegExp} */ what) => schema.some((sql) => what.test(sql));
     const isMade = does(/^CREATE (VIRTUAL )?TABLE/i) && !does(/^DROP TABLE/i);
-    const undo = { at: before, tab: "restore", only: isMade ? null : only };
+    const canUndo = isWhole || (covered.length > 0 && !isMade);
     const late = wasCancelled ? "It was too late to cancel. " : "";
     return h(
       "div",
@@ -217,7 +261,8 @@ function outcomeOf(name, then, request) {
         `${late}${scope(request)} since ${then} was undone, by record ${lsn}${except(tables)}.`,
       ),
       linkButton("See it now", databaseLink(name)),
-      linkButton("Preview undoing this", databaseLink(name, undo)),
+      !canUndo && isMade && h("span", "hint", "To undo this, drop the table again."),
+      canUndo && linkButton("Preview undoing this", databaseLink(name, undo)),
     );
   };
 }
