@@ -58,7 +58,8 @@ fn only_repeats(stages: &[Stage], merge: &Merge, writes: &Access) -> bool {
     copy.filter.is_none()
         && copy.on_conflict.is_none()
         && copy.sources.iter().all(|(new, source)| match source {
-            Source::Plain(id) | Source::Filled(id) | Source::Cast(id, _) => {
+            Source::Filled(_, others) if !others.is_empty() => false,
+            Source::Plain(id) | Source::Filled(id, _) | Source::Cast(id, _) => {
                 merge.unchanged.contains(id) && merge.columns.contains(&(*new, *id))
             }
             Source::Computed(ids) => ids.is_empty() && !writes.inserts.contains(&merge.table),
