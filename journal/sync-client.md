@@ -38,6 +38,10 @@ makes the home skip the unsafe ones for good, and a repeat asks for each outcome
 The prototype also offered a push again if it had landed just after a pull. Files that 0.4.1 served note which cursor each pull's pages had, so that case is now recognised and listed.
 For older files, whatever a pull replayed after the file's last push is listed, unless the home has it already.
 
+Our first version dropped an unpushed upsert and counted it as applied. Turso's client logs the upsert's new row as its old one too, so it looked like an update that changed nothing, and
+our only fixture with an upsert had been replayed by a pull. Now such an update is listed, unless the home has its values or an earlier change gives the old row. We then adopted 120 files
+with random statements and no other writer: 96 ended equal to their homes, 24 had a transaction listed, and none differed in silence.
+
 We wanted to report only the differences that Turso's client never logged. That needs the file as its last pull left it, which only the client's own format for reverting holds. So the report
 compares with the home, and includes what others changed since.
 

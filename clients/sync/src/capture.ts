@@ -1,6 +1,6 @@
 // Turns what the triggers have logged into operations to push, and into operations that undo them.
 
-import { fromDriver, isSame, readSql } from "./cells.js";
+import { fromDriver, isEqual, isSame, readSql } from "./cells.js";
 import type { Value } from "./driver.js";
 import { SyncError } from "./errors.js";
 import { type File, type LocalSchema, tableOf } from "./file.js";
@@ -81,8 +81,9 @@ async function readLog(file: File): Promise<Change[]> {
 function withoutReplaces(schema: LocalSchema, changes: Change[]): Change[] {
   const kept: Change[] = [];
   for (let change of changes) {
-    const { key } = tableOf(schema, change.table);
-    const isOwn = (other: Change) => key.every((it) => isSame(other.old[it], change.now[it]));
+    const { key, collations } = tableOf(schema, change.table);
+    const isOwn = (other: Change) =>
+      key.every((it, n) => isEqual(other.old[it], change.now[it], collations[n]));
     for (let n = kept.length - 1; change.op === "insert" && kept[n]?.start === change.start; n--) {
       if (isOwn(kept[n])) change = { ...change, op: "update", old: kept.splice(n, 1)[0].old };
     }

@@ -1,6 +1,6 @@
 // Replaces the file's synced tables with those of a snapshot.
 
-import { breaksConstraint } from "./errors.js";
+import { breaksConstraint, messageOf } from "./errors.js";
 import type { File, LocalSchema } from "./file.js";
 import type { Schema } from "./protocol.js";
 import { quote } from "./sql.js";
@@ -40,8 +40,15 @@ export async function endSnapshot(file: File, schema: LocalSchema): Promise<void
     }
     await file.driver.exec(triggersOf(table).join(";"));
   }
-  for (const view of schema.views) await file.driver.exec(view.sql);
-  for (const { name } of schema.views) {
+  for (const view of schema.views) {
+    // This SQLite may be older than the home's.
+    await file.driver.exec(view.sql).catch((error) => {
+      if (!/syntax error/.test(messageOf(error))) throw error;
+    });
+  }
+  for (const [name] of await file.rows<string[]>(
+    "SELECT name FROM sqlite_schema WHERE type = 'view'",
+  )) {
     // A view can't be read if it uses a virtual table, since those aren't synced.
     const drop = () => file.driver.exec(`DROP VIEW ${quote(name)}`);
     await file.driver.exec(`SELECT * FROM ${quote(name)} LIMIT 0`).catch(drop);

@@ -11,11 +11,11 @@ import type { Logged, OldTable, OldTransaction } from "./turso.js";
 /** Its message says why a transaction can't be redone. */
 export class Unsafe extends Error {}
 
-/** An operation, with the values that the old file had before it. */
+/** An operation, with the values that the old file had before it, if those are known. */
 interface Step {
   table: LocalTable;
   op: Op;
-  found: Cells;
+  found: Cells | null;
 }
 
 export class Plan {
@@ -57,6 +57,9 @@ export class Plan {
       if (await isDone(file, step)) continue;
       if (this.mayBeApplied) throw new Unsafe("the home may have applied it once already");
       const { table, op, found } = step;
+      if (!found) {
+        throw new Unsafe(`Turso's client didn't log which values of ${table.name} it overwrote`);
+      }
       const has = await rowHas(file, table, keyOf(step), found);
       if (op.op === "insert" && has !== null) {
         throw new Unsafe(`another row of ${table.name} has the key that it inserts`);
@@ -78,13 +81,22 @@ export class Plan {
         ]),
       );
     const [before, after] = [cellsOf(change.before), cellsOf(change.after)];
-    const images = { insert: [after], update: [before, after], delete: [before] }[change.op];
+    const isBlind = change.op === "update" && !change.before.length;
+    const update = isBlind ? [after] : [before, after];
+    const images = { insert: [after], update, delete: [before] }[change.op];
     const hasKey = (it: Cells) => table.key.every((id) => (it[id] ?? null) !== null);
     if (!images?.every((it) => hasKey(it) && Object.keys(it).length <= old.columns.length)) {
       this.problem ??= `a row of ${table.name} has NULL in its key, or other columns`;
     } else if (change.op === "delete") {
       const key = table.key.map((it) => before[it]);
       this.steps.push({ table, op: { op: "delete", table: table.id, key }, found: before });
+    } else if (isBlind) {
+      const key = table.key.map((it) => after[it]);
+      this.steps.push({
+        table,
+        op: { op: "update", table: table.id, key, set: after },
+        found: null,
+      });
     } else if (change.op === "update") {
       this.addUpdate(table, before, after);
     } else {
@@ -93,7 +105,7 @@ export class Plan {
       const last = this.steps[this.steps.length - 1];
       const replaces = last?.op.op === "delete" && last.table === table;
       if (replaces && isSame(keyOf(last), keyOf(insert))) {
-        this.addUpdate(table, this.steps.pop()!.found, after);
+        this.addUpdate(table, this.steps.pop()!.found!, after);
       } else this.steps.push(insert);
     }
   }

@@ -3,7 +3,7 @@
 // The client logs each changed row in `turso_cdc`. Each pull begins a new generation, which empties
 // the log and replays the unpushed changes into it, as one transaction and under new numbers.
 
-import { fromDriver, fromHex, readSql } from "../cells.js";
+import { fromDriver, fromHex, isSame, readSql } from "../cells.js";
 import type { Driver, TursoFile, Value } from "../driver.js";
 import { SyncError } from "../errors.js";
 import type { Cell } from "../protocol.js";
@@ -16,7 +16,7 @@ export interface Logged {
   op: "insert" | "update" | "delete";
   table: string;
   rowid: Cell;
-  /** Empty for an insert. */
+  /** Empty for an insert, and for an update whose earlier values are unknown. */
   before: Cell[];
   /** Empty for a delete. */
   after: Cell[];
@@ -103,13 +103,14 @@ export class OldFile {
     if (mayHaveLandedLate && !(await this.has(PULL_NOTES))) doubtfulUpTo = replayEnd;
 
     const groups: { id: number; first: number; changes: Logged[] }[] = [];
+    const images = new Map<string, Cell[]>();
     let isOpen = false;
-    for (const [id, type, table, rowid, ...images] of log) {
+    for (const [id, type, table, rowid, ...records] of log) {
       if (type === COMMIT) {
         isOpen = false;
         continue;
       }
-      const [before, after] = images.map((hex) => (hex ? readRecord(fromHex(hex)) : []));
+      const [before, after] = records.map((hex) => (hex ? readRecord(fromHex(hex)) : []));
       if (mayHaveLandedLate && table.toLowerCase() === PULL_NOTES && after.length) {
         // If the pull's pages had an earlier cursor, it replayed a push that landed after them.
         const [began, seenGeneration, seenChange] = after;
@@ -122,7 +123,12 @@ export class OldFile {
       isOpen = true;
       const group = groups[groups.length - 1];
       group.id = id;
-      group.changes.push({ op: OPS[type], table, rowid: fromDriver(rowid), before, after });
+      // The client logs an upsert's new row in place of its old one. Only an earlier change has that.
+      const row = `${rowid} ${table}`;
+      const found = OPS[type] === "update" && isSame(before, after) ? images.get(row) : before;
+      images.set(row, after);
+      const change = { op: OPS[type], table, rowid: fromDriver(rowid) };
+      group.changes.push({ ...change, before: found ?? [], after });
     }
     return groups.map(({ first, ...group }) => ({ ...group, mayBeApplied: first <= doubtfulUpTo }));
   }

@@ -44,6 +44,11 @@ const EXPECTED = {
     applied: 5,
     rows: ["1 1.5", "2 2.0", "k 7 5", "new X'00FF' 'të'", "wide -9007199254740993 0.5"],
   },
+  upserts: {
+    applied: 3,
+    unsafe: [["update t", /didn't log which values/]],
+    rows: [...SEEDED, "n 1 2"],
+  },
   "pulled-since": { applied: 2, rows: ["1 1.0", "k 1 5", "n 9 9", "o 8 8", "q 3 4"] },
   "reply-lost": { applied: 1, rows: [...SEEDED, "n 9 9"] },
   "reply-lost-then-pulled": { applied: 1, rows: [...SEEDED, "n 9 9"] },

@@ -25,7 +25,7 @@ const KEYLESS = "CREATE TABLE t(a, b);";
 const CHILD = `CREATE TABLE c(id TEXT PRIMARY KEY, t REFERENCES t ON DELETE CASCADE ON UPDATE CASCADE);`;
 const K = "INSERT INTO t VALUES ('k', 1, 2)";
 const KM = `${K}, ('m', 3, 4)`;
-const WITH_CHILD = "SELECT t.*, c.id FROM t LEFT JOIN c ON c.t = t.id ORDER BY 1";
+const WITH_CHILD = "SELECT t.*, c.id FROM t LEFT JOIN c ON t.id = c.t ORDER BY 1";
 const UNCHANGED = [["k", 1, 2]];
 
 /** @type {(sql: string) => Step} */
@@ -273,6 +273,26 @@ const STATEMENTS = {
     query: WITH_CHILD,
     rows: [["k", 5, 6, "c"]],
   },
+  ...Object.fromEntries(
+    [
+      ["TEXT COLLATE NOCASE", "'k'", "'K'", "K"],
+      ["TEXT COLLATE RTRIM", "'k'", "'k '", "k "],
+      ["", "1", "1.0", 1],
+    ].map(([type, key, equal, shown]) => [
+      `REPLACE of ${key} by the equal key ${equal} keeps the row's children`,
+      {
+        schema: `CREATE TABLE t(id ${type} PRIMARY KEY, a, b); ${CHILD}`,
+        seed: `INSERT INTO t VALUES (${key}, 1, 2)`,
+        steps: [
+          office(`INSERT INTO c VALUES ('c', ${key})`),
+          `REPLACE INTO t VALUES (${equal}, 5, 6)`,
+          pull,
+        ],
+        query: WITH_CHILD,
+        rows: [[shown, 5, 6, "c"]],
+      },
+    ]),
+  ),
   "REPLACE displaces another row too": {
     schema: UNIQUE,
     seed: KM,

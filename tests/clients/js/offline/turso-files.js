@@ -28,6 +28,12 @@ const FILES = {
     "INSERT INTO n(v) VALUES (2)",
     "REPLACE INTO n VALUES (1, 1.5)",
   ],
+  upserts: [
+    "INSERT INTO t VALUES ('k', 0, 5) ON CONFLICT(id) DO UPDATE SET b = 5",
+    "INSERT INTO t VALUES ('m', 0, 4) ON CONFLICT(id) DO UPDATE SET b = 4",
+    "INSERT INTO t VALUES ('n', 1, 1)",
+    "INSERT INTO t VALUES ('n', 0, 2) ON CONFLICT(id) DO UPDATE SET b = 2",
+  ],
   "pulled-since": [
     "INSERT INTO t VALUES ('gone', 7, 7)",
     "push",
