@@ -55,7 +55,6 @@ OPEN_BUGS = {
     "streams/stop_listener_cannot_resume_at_an_edge_that_restarted_while_cut_off": "UNAVAILABLE",
     "streams/stop_plain_lsn_is_refused_for_good_once_a_namesake_is_written_off": "status 410",
     "sync/slow_third_replica_downloads_everything_beside_two_on_slow_links": "where a slow one took",
-    "sync/wrong_sync_after_one_that_broke_at_its_fifth_request_brings_nothing": "reads [[4]]",
 }
 
 

@@ -8,3 +8,8 @@ CREATE TABLE floors_due (db INTEGER PRIMARY KEY) STRICT;
 
 INSERT INTO floors_due SELECT id FROM databases WHERE state != 'deleted'
     AND name IN (SELECT name FROM databases WHERE state = 'deleted' AND NOT hidden);
+
+-- The apps that take Python's libsql, and when it last used each, to within an hour.
+CREATE TABLE python_libsql (app INTEGER PRIMARY KEY, used_at INTEGER) STRICT;
+
+INSERT INTO python_libsql (app) SELECT id FROM apps;

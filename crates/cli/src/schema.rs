@@ -24,6 +24,17 @@ pub enum Command {
     },
     /// Change a database whose upgrade failed, and have it try again
     Mend(crate::mend::Mend),
+    /// Allow or refuse Python's libsql, which hides errors. A new app refuses it
+    PythonLibsql {
+        #[arg(value_parser = name)]
+        app: String,
+        /// Take its requests
+        #[arg(long, required_unless_present = "refuse", conflicts_with = "refuse")]
+        allow: bool,
+        /// Answer its requests with an error that names the package `tidewater`
+        #[arg(long)]
+        refuse: bool,
+    },
     /// List the apps
     List,
 }
@@ -66,6 +77,12 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
         Command::Rollout(rollout) => rollout.run(remote),
         Command::Mend(mend) => mend.run(remote),
         Command::Status { app } => remote.show(&remote.get(&format!("/v1/apps/{app}"))?, rollout),
+        Command::PythonLibsql { app, allow, .. } => {
+            let path = format!("/v1/apps/{app}/python-libsql");
+            let verb = if allow { "takes" } else { "refuses" };
+            let reply = remote.put(&path, json!({"allowed": allow}))?;
+            remote.show(&reply, |_| format!("{app} now {verb} Python's libsql."))
+        }
         Command::List => remote.show(&remote.get("/v1/apps")?, |reply| {
             table::records(&[("App", "name"), ("Newest version", "newest")], &reply["apps"])
         }),

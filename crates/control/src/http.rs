@@ -35,6 +35,7 @@ impl Control {
             .route("/v1/apps", get(list_apps))
             .route("/v1/apps/{app}", get(rollout))
             .route("/v1/apps/{app}/dry-run", post(dry_run))
+            .route("/v1/apps/{app}/python-libsql", put(allow_python_libsql))
             .route("/v1/apps/{app}/rollout", post(steer))
             .route("/v1/apps/{app}/versions", get(versions))
             .route("/v1/apps/{app}/versions/{version}", put(publish).get(version))
@@ -190,6 +191,21 @@ async fn steer(
     Body(steering): Body<Steering>,
 ) -> Reply {
     control.steer(&app, steering).await.map(released)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Allowance {
+    allowed: bool,
+}
+
+async fn allow_python_libsql(
+    State(control): State<Control>,
+    Segments(app): Name,
+    Body(Allowance { allowed }): Body<Allowance>,
+) -> Reply {
+    control.allow_python_libsql(&app, allowed).await?;
+    Ok(Json(json!({"app": app, "allowed": allowed})))
 }
 
 fn released(release: Release) -> Json<Value> {

@@ -36,6 +36,7 @@ mod packet_loss;
 mod peers;
 mod placement;
 mod purges;
+mod python;
 mod reach;
 mod ready;
 mod release_notes;

@@ -164,10 +164,11 @@ impl Control {
         }));
         let profiles = checkups.values().flat_map(|it| &it.profile);
         let update = listed.map(|it| self.versions_seen(it, &layout, &survey, profiles));
-        let (returned, stalled, overdue) = futures::join!(
+        let (returned, stalled, overdue, using_libsql) = futures::join!(
             self.returned(&survey, &layout),
             self.stalled(&survey),
-            self.overdue_erasures()
+            self.overdue_erasures(),
+            self.apps_using_python_libsql()
         );
         problems
             .extend(overdue.map(|what| Problem { what, remedy: "mend what it waits for".into() }));
@@ -198,6 +199,13 @@ impl Control {
         findings.check_stopping();
         findings.check_settings();
         findings.check_clocks();
+        findings.warnings.extend(using_libsql.iter().map(|app| Problem {
+            what: format!("Python's libsql, which hides errors, has used {app} in the last week"),
+            remedy: format!(
+                "move its programs to the Python package `tidewater`, and then run \
+                 `tidewater schema python-libsql {app} --refuse`"
+            ),
+        }));
         update.iter().for_each(|seen| findings.check_versions(seen));
         findings.check_outdated(|node| self.net().is_outdated(node));
         findings.problems.append(&mut problems);

@@ -58,6 +58,8 @@ pub struct Exchange {
     has_prelude: bool,
     /// Whether it goes on with a transaction that an earlier request began.
     extends_transaction: bool,
+    /// Whether it is a script that was not run, because its client is astray.
+    is_stray_script: bool,
     /// Whether it is a cursor that starts outside any transaction.
     is_free_cursor: bool,
     /// That of the URL that the request came to.
@@ -157,6 +159,7 @@ impl Exchange {
             in_vain: None,
             has_prelude: false,
             extends_transaction: false,
+            is_stray_script: false,
             is_free_cursor: false,
             mark: None,
             forgets: false,
@@ -237,10 +240,35 @@ impl Exchange {
         self.mark.as_ref().is_some_and(|mark| mark.is_astray)
     }
 
-    /// The results for a cursor that must not run, as its client is [astray](crate::stray).
-    pub fn refuse_stray_cursor(&self, request: &SqlRequest) -> Option<Results> {
-        (self.is_astray() && self.endpoint == Endpoint::Cursor && stray::needs_begin(request))
-            .then(|| vec![Ok(Output::Batch(vec![Some(Err(stray::rolled_back().into()))]))])
+    /// The results for a cursor that must not run, as its client is [astray](crate::stray). So it may
+    /// be, unless the node `can_steer` it to a URL that would say so.
+    pub fn refuse_stray_cursor(
+        &self,
+        request: &SqlRequest,
+        can_steer: impl FnOnce() -> bool,
+    ) -> Option<Results> {
+        let error = match self.endpoint == Endpoint::Cursor && stray::needs_begin(request) {
+            true if self.is_astray() => stray::rolled_back(),
+            true if !can_steer() => stray::cannot_steer(),
+            _ => return None,
+        };
+        Some(vec![Ok(Output::Batch(vec![Some(Err(error.into()))]))])
+    }
+
+    /// The same for a script. Its error may be hidden, so the client stays in its lost transaction,
+    /// whose `COMMIT` then fails.
+    pub fn refuse_stray_script(&mut self, request: &SqlRequest) -> Option<Results> {
+        let is_outside = self.is_astray() && request.session.transaction.is_none();
+        let mut steps = vec![None; stray::script_length(request).filter(|_| is_outside)?];
+        steps.iter_mut().take(1).for_each(|it| *it = Some(Err(stray::rolled_back().into())));
+        self.is_stray_script = true;
+        Some(vec![Ok(Output::Batch(steps)), Ok(Output::Autocommit(false))])
+    }
+
+    /// The close then undoes nothing that a file would have kept, so the client is told that it has no
+    /// transaction.
+    pub fn note_rollback_by_sqlite(&mut self) {
+        self.extends_transaction = false;
     }
 
     /// Marks the URL of a client that these results lead astray, and clears it once they set it right.
@@ -251,6 +279,9 @@ impl Exchange {
         root: impl FnOnce() -> Option<String>,
     ) {
         let Some(Ok(Output::Autocommit(is_autocommit))) = results.last() else { return };
+        if self.is_stray_script {
+            return;
+        }
         let is_astray = self.close
             && !is_autocommit
             && !self.ends_with_stream(results)
@@ -394,7 +425,7 @@ impl Exchange {
     /// send no `BEGIN` for its next one. But it hides every error of a script. So if the close undoes
     /// a script that succeeded, or earlier requests' writes, only its next write's failure can say so.
     fn ends_with_stream(&self, results: &[Result<Output, SqlError>]) -> bool {
-        self.close && !self.extends_transaction && has_failed_step(results)
+        self.close && !self.extends_transaction && !self.is_stray_script && has_failed_step(results)
     }
 }
 

@@ -26,6 +26,6 @@ pub use baton::Batons;
 pub use ending::Ending;
 pub use in_vain::{InVain, starts_with_any};
 pub use mark::Mark;
-pub use stray::refuse_stray;
+pub use stray::{Probe, is_python, refuse_stray};
 pub use unreadable::TextGuard;
 pub use write::Encode;

@@ -46,7 +46,14 @@ pub(crate) enum Call {
     /// An edge of 0.4.1 asks this for Turso's clients, and is refused.
     Since(Lsn, Option<Revision>),
     /// Replies `Delta` or `Generation`, for a file of libSQL's.
-    Frames { lsn: Lsn, generation: u32, frame: u32 },
+    Frames {
+        lsn: Lsn,
+        generation: u32,
+        frame: u32,
+        /// The client's connection to the node that asks. It is zero from a node of 0.4.1.
+        #[serde(default)]
+        connection: u64,
+    },
     /// Replies `Generation`, for a new file of libSQL's.
     Generation(Lsn),
     /// Replies `Pages`.

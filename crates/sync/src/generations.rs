@@ -23,9 +23,12 @@ pub const CLAIM_TIME: Duration = Duration::from_secs(3);
 const FOLLOW_UP_TIME: Duration = Duration::from_secs(1);
 /// A download has this long for each frame as well, before it counts as given up.
 const FRAME_TIME: Duration = Duration::from_millis(20);
-/// A client asks on until it gets nothing, which a busy database would never allow. So one sync gets this
-/// many transactions. If it breaks off after just that many, the next is taken for its end.
+/// A client asks on until it gets nothing, which a busy database would never allow. So a sync ends after
+/// this many transactions, at a request on the connection that took the last. A sync that has broken off
+/// has lost its connection, so the next sync is not taken for its end.
 const MOST_IN_A_ROW: u32 = 4;
+/// Behind a proxy that opens a connection for each request, a sync ends after this many.
+const MOST_ACROSS_CONNECTIONS: u32 = 64;
 /// This many downloads from one frame may be given up before its clients must start anew.
 const MOST_GIVEN_UP: usize = 1;
 
@@ -39,8 +42,8 @@ pub struct Generations {
 /// Where a transaction has left clients, by the frame that they will ask for.
 struct Stop {
     revision: Revision,
-    /// When the first was sent there, until one has asked.
-    sent_at: Option<Instant>,
+    /// On which connection and when the first was sent there, until one has asked.
+    sent: Option<(u64, Instant)>,
     /// How many transactions its sync had had by then.
     in_a_row: u32,
     /// From which frame and when the first few were sent there, since one last asked.
@@ -81,7 +84,7 @@ impl Generations {
     pub fn next(
         &mut self,
         (generation, frame): (u32, u32),
-        now: Instant,
+        (connection, now): (u64, Instant),
         since: impl FnOnce(Option<Revision>) -> Delta,
     ) -> Next {
         let onward = self.all.keys().find(|it| **it > generation);
@@ -91,11 +94,12 @@ impl Generations {
         let mut delta = match stops.get_mut(&frame) {
             Some(stop) => {
                 stop.unanswered.clear();
-                if stop.sent_at.take().is_some_and(|at| now < at + FOLLOW_UP_TIME) {
+                if let Some((last, _)) = stop.sent.take().filter(|it| now < it.1 + FOLLOW_UP_TIME) {
                     in_a_row += stop.in_a_row;
-                }
-                if in_a_row > MOST_IN_A_ROW {
-                    return Next::GoTo(generation);
+                    let is_same = last == connection;
+                    if in_a_row > if is_same { MOST_IN_A_ROW } else { MOST_ACROSS_CONNECTIONS } {
+                        return Next::GoTo(generation);
+                    }
                 }
                 since(Some(stop.revision))
             }
@@ -119,7 +123,7 @@ impl Generations {
             let end = frame + delta.pages.len() as u32;
             let stop = stops.entry(end).or_insert(Stop {
                 revision: delta.revision,
-                sent_at: Some(now),
+                sent: Some((connection, now)),
                 in_a_row,
                 unanswered: Vec::new(),
             });
@@ -192,7 +196,7 @@ mod tests {
         let begun = Vec::from_iter((0..40).map(|client| {
             loop {
                 let (last, now) = (generations.last().unwrap(), start + CLAIM_TIME * client);
-                match generations.next((last, 1), now, since) {
+                match generations.next((last, 1), (0, now), since) {
                     Next::Send(_) => break last,
                     _ => generations.add(last + 1),
                 }
@@ -227,7 +231,7 @@ mod tests {
                     Delta { revision, lsn, page_count: 6, pages }
                 };
                 let (generation, frame) = client.place;
-                match generations.next(client.place, now, since) {
+                match generations.next(client.place, (0, now), since) {
                     Next::NeedsGeneration => {
                         claimed += 1;
                         generations.add(claimed);

@@ -26,12 +26,17 @@ pub async fn generation(synced: &Synced) -> Result<u32> {
     }
 }
 
-pub async fn frames(synced: Synced, generation: u32, frame: u32) -> Result<Frames> {
-    let delta = match synced.ask(Call::Frames { lsn: synced.lsn, generation, frame }).await? {
-        Reply::Generation(generation) => return Ok(Frames::End { generation }),
-        Reply::Delta(delta) => delta,
-        Reply::Pages(_) => unreachable!("no pages were asked for"),
-    };
+pub async fn frames(
+    synced: Synced,
+    (generation, frame): (u32, u32),
+    connection: u64,
+) -> Result<Frames> {
+    let delta =
+        match synced.ask(Call::Frames { lsn: synced.lsn, generation, frame, connection }).await? {
+            Reply::Generation(generation) => return Ok(Frames::End { generation }),
+            Reply::Delta(delta) => delta,
+            Reply::Pages(_) => unreachable!("no pages were asked for"),
+        };
     Ok(Frames::Transaction(synced.download(delta, |delta, place, page, out| {
         let size_at_commit = if place + 1 == delta.pages.len() { delta.page_count } else { 0 };
         out.extend((delta.pages[place] + 1).to_be_bytes());

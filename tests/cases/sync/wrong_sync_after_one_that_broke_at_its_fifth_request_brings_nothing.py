@@ -1,6 +1,6 @@
 """A libSQL replica's sync brings nothing if it comes within a second of one that broke off after four transactions.
 
-Y2 and Y3. Cause: within `FOLLOW_UP_TIME`, crates/sync/src/generations.rs takes its request for the lost one.
+The server must not take that sync's first request for the lost last one of the sync before.
 
 With --control, it waits for two seconds.
 """

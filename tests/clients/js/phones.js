@@ -80,6 +80,7 @@ export async function workspace(sql) {
       ...options,
     });
   await publish(sql, { locked: true });
+  await manage("PUT", `/v1/apps/${app}/python-libsql`, { allowed: true });
   const db = await createDatabase(app);
   const at = (/** @type {number} */ version) => {
     const remote = {

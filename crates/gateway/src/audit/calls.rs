@@ -49,6 +49,7 @@ impl Audited {
             ("GET", ["v1", "apps", app, it @ "changes"]) => {
                 ("query", &[("app", app), ("route", it)])
             }
+            ("PUT", ["v1", "apps", app, it @ "python-libsql"]) => (*it, &[("app", app)]),
             ("POST", ["v1", "apps", app, "rollout"]) => ("rollout", &[("app", app)]),
             ("POST", ["v1", "apps", app, route @ "dry-run"]) => {
                 ("read", &[("app", app), ("route", route)])

@@ -16,7 +16,7 @@ use hyper::StatusCode;
 use hyper::header::{HeaderName, HeaderValue, LOCATION};
 use tidewater_catalog::Forward;
 use tidewater_hrana::http::{Endpoint, Exchange, parse, unread};
-use tidewater_hrana::{TextGuard, refuse_stray};
+use tidewater_hrana::{Probe, TextGuard, is_python, refuse_stray};
 use tidewater_model::sql::{Output, SqlError, SqlRequest};
 use tidewater_model::{Code, Error, NodeId, Position, Result};
 
@@ -93,8 +93,14 @@ impl Call<'_> {
         }
         self.rights.db = self.rights.db.or(exchange.database());
 
+        let is_python = headers.client.is_some_and(is_python);
+        if is_python && self.target.moment.is_none() {
+            Box::pin(databases.python.admit(&self.target.name)).await?;
+        }
         let stray = headers.client.and_then(|client| refuse_stray(client, &request));
-        if let Some(results) = stray.or_else(|| exchange.refuse_stray_cursor(&request)) {
+        let can_steer = || !is_python || self.sure_root(databases, headers).is_some();
+        let stray = stray.or_else(|| exchange.refuse_stray_cursor(&request, can_steer));
+        if let Some(results) = stray.or_else(|| exchange.refuse_stray_script(&request)) {
             self.steer_stray(databases, headers, &mut exchange, &results);
             return Ok(self.reply(databases, exchange, results));
         }
@@ -114,12 +120,16 @@ impl Call<'_> {
         }
 
         let guard = headers.client.and_then(|client| TextGuard::of(client, &request));
+        let probe = is_python.then(|| Probe::add(&mut request)).flatten();
         let (mut position, mut leader) = (None, None);
         let mut results = if exchange.needs_no_database() {
             Vec::new()
         } else {
             match self.run(databases, &admitted, &mut exchange, request).await {
-                Ok(Answer { reply, db, ran_on }) => {
+                Ok(Answer { mut reply, db, ran_on }) => {
+                    if probe.is_some_and(|it| it.finds_rollback(&mut reply.results)) {
+                        exchange.note_rollback_by_sqlite();
+                    }
                     (position, leader) = (Some(reply.position), ran_on);
                     exchange.answered(db, reply.results, reply.session)
                 }

@@ -6,6 +6,7 @@ mod home;
 mod http;
 mod past;
 mod phones;
+mod python;
 mod rollback;
 mod root;
 mod sync;
@@ -46,6 +47,7 @@ pub struct Databases {
     past: past::Past,
     live: Live,
     phones: Phones,
+    python: python::PythonGate,
     pub streams: Streams,
     authority: Authority,
     audit: Audit,
@@ -115,6 +117,7 @@ impl Databases {
             past: past::Past::new(router.clone()),
             live: Live::start(router.clone())?,
             phones: Phones::start(router.clone(), &secret)?,
+            python: python::PythonGate::new(router.clone()),
             streams: Streams::start(authority.clone()),
             home_seconds: seconds("home"),
             past_seconds: seconds("past"),
@@ -147,7 +150,7 @@ impl Databases {
             return Box::pin(self.phone((&head, body), target, path, seat)).await;
         }
         if let Resource::Sync(path) = resource {
-            return Box::pin(self.sync(&head, &target, path)).await;
+            return Box::pin(self.sync(&head, &target, path, seat.id)).await;
         }
         if (resource, &head.method) == (Resource::Changes, &Method::GET) {
             return Box::pin(self.changes(&head, &target, seat)).await;

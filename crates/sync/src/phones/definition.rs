@@ -61,9 +61,20 @@ pub fn key_test(table: &Table) -> String {
 pub fn has_key(shown: &Table, stored: Option<&Table>) -> bool {
     let is_kept = |stored: &Table| {
         PrimaryKey::of(shown) == PrimaryKey::of(stored)
-            && (stored.without_rowid || !shown.without_rowid)
+            && (!shown.without_rowid || has_no_null_keys(stored))
     };
     !shown.primary_key.is_empty() && stored.is_none_or(|it| it.sql == shown.sql || is_kept(it))
+}
+
+fn has_no_null_keys(table: &Table) -> bool {
+    let required = required_columns(table);
+    table.without_rowid || table.primary_key.iter().all(|id| required.contains(id))
+}
+
+fn required_columns(table: &Table) -> Vec<ColumnId> {
+    let definition = TableDefinition::new(&Tokens::new(&table.sql));
+    let columns = table.columns.iter().zip(&definition.columns);
+    columns.filter(|it| it.1.clause(ClauseKind::NotNull).is_some()).map(|it| it.0.id).collect()
 }
 
 /// Why a phone may not write to the table, if so, with the remedy.
@@ -99,19 +110,16 @@ pub fn for_phone(
 ) -> (String, Vec<String>) {
     let tokens = Tokens::new(&shown.sql);
     let definition = TableDefinition::new(&tokens);
-    let now = stored.map(|it| TableDefinition::new(&Tokens::new(&it.sql)));
-    let is_required = |id: ColumnId| {
-        let columns = stored.iter().zip(&now).flat_map(|it| it.0.columns.iter().zip(&it.1.columns));
-        columns.filter(|it| it.0.id == id).any(|it| it.1.clause(ClauseKind::NotNull).is_some())
-    };
-    let is_strict = definition.strict && now.as_ref().is_none_or(|it| it.strict);
+    let required = stored.map(required_columns).unwrap_or_default();
+    let is_strict = definition.strict
+        && stored.is_none_or(|it| TableDefinition::new(&Tokens::new(&it.sql)).strict);
     let has_key = has_key(shown, stored);
     let (mut parts, mut unique) = (Vec::new(), Vec::new());
     let mut keep = |(kind, span): &(ClauseKind, Span), column: Option<(ColumnId, &str)>| {
         let stays = match kind {
             ClauseKind::ForeignKey | ClauseKind::Nothing => false,
             ClauseKind::PrimaryKey => has_key,
-            ClauseKind::NotNull => column.is_some_and(|it| is_required(it.0)),
+            ClauseKind::NotNull => column.is_some_and(|it| required.contains(&it.0)),
             ClauseKind::Unique => {
                 let open = span.clone().find(|at| tokens.is(*at, "("));
                 let listed = open.map(|at| tokens.text(tokens.inside(at)).to_owned());

@@ -1,0 +1,38 @@
+//! Which apps take Python's `libsql`, and which of them still use it. The gateway enforces this.
+
+use crate::Control;
+use crate::apps::no_such_app;
+use tidewater_catalog::{Sql, Timeouts};
+use tidewater_model::updates::ClusterVersion;
+use tidewater_model::{Code, Result};
+
+/// Every app takes the client before this version, and those that exist by then go on taking it.
+const SETTING_SINCE: ClusterVersion = ClusterVersion(4);
+
+impl Control {
+    pub(crate) async fn allow_python_libsql(&self, app: &str, is_allowed: bool) -> Result<()> {
+        if self.cluster_version().await? < SETTING_SINCE {
+            return Err(Code::Conflict.error(
+                "every app takes Python's libsql until the cluster's update is complete: finalize \
+                 first, with `tidewater cluster finalize`",
+            ));
+        }
+        let change = Sql::new(match is_allowed {
+            true => "INSERT OR IGNORE INTO python_libsql (app) SELECT id FROM apps WHERE name = ?",
+            false => "DELETE FROM python_libsql WHERE app IN (SELECT id FROM apps WHERE name = ?)",
+        });
+        let find = Sql::new("SELECT 1 FROM apps WHERE name = ?");
+        let [_, found] = self.catalog().write([change.bind(app), find.bind(app)]).await?;
+        if found.is_empty() { Err(no_such_app(app)) } else { Ok(()) }
+    }
+
+    /// Those that it has used in the last week, as far as the catalog answers.
+    pub(crate) async fn apps_using_python_libsql(&self) -> Vec<String> {
+        let select = Sql::new(
+            "SELECT name FROM python_libsql JOIN apps ON id = app
+             WHERE used_at > unixepoch('now', '-7 days') ORDER BY name",
+        );
+        let catalog = self.catalog().within(Timeouts::STATUS);
+        catalog.read(select, |row| row.get()).await.unwrap_or_default()
+    }
+}
