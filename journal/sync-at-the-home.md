@@ -12,7 +12,8 @@ overwrote the office's row with no error. So we removed that protocol, and serve
 | A new field of each record | Every format on the way to the lake would change |
 | An own table, `tidewater_sync_writers` | Chosen. Failovers, moves, forks, recoveries and erasure treat it with the rows that it describes. Only restores, locks and listeners need an exception, which Turso's cursors already had |
 
-The cost is that SQL clients can see the table, and could drop it. A transaction whose reply was lost could then be applied again.
+The cost is that SQL clients can see the table. We first left it unguarded, and a check showed that a tool which drops unknown tables then gets a push
+applied twice. The engine now refuses all but inserts there, so a mark moves by a `REPLACE`.
 
 The prototype kept a mark and a list of rejections. But a client sets aside the entries that build on a rejected one, so numbers are skipped, and a
 clone that sent a skipped number was told "applied". The home now records each skipped range, so its answer is true whatever clients do.

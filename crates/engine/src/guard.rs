@@ -9,6 +9,7 @@ use crate::syntax::Kind;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use tidewater_model::schema::SYNC_WRITERS;
 use tidewater_model::{Code, Error};
 use tidewater_schema::{Lens, Touch};
 
@@ -26,6 +27,7 @@ pub struct Guard {
     pragma: Cell<Option<Handling>>,
     saw_remnants: Cell<bool>,
     saw_match: Cell<bool>,
+    saw_marks_changed: Cell<bool>,
     /// The FTS3 and FTS4 tables that were read.
     indexes_read: RefCell<BTreeSet<String>>,
     /// What SQLite has asked about, while that is wanted.
@@ -64,6 +66,11 @@ impl Guard {
         self.saw_remnants.take()
     }
 
+    /// Whether a statement since the last call would undo phones' marks. Pushes and dumps only insert them.
+    pub fn take_marks_changed(&self) -> bool {
+        self.saw_marks_changed.take()
+    }
+
     pub fn start_noting(&self) {
         self.touches.replace(Some(Vec::new()));
     }
@@ -93,6 +100,18 @@ impl Guard {
             if remnants.has_segments(table_name) {
                 self.indexes_read.borrow_mut().insert(table_name.to_owned());
             }
+        }
+        if let AuthAction::Update { table_name, .. }
+        | AuthAction::Delete { table_name }
+        | AuthAction::DropTable { table_name }
+        | AuthAction::AlterTable { table_name, .. }
+        | AuthAction::CreateIndex { table_name, .. }
+        | AuthAction::CreateTrigger { table_name, .. } = context.action
+        {
+            // SQLite reports the primary key of a new table as an index.
+            let is_key = matches!(context.action, AuthAction::CreateIndex { index_name, .. }
+                if index_name.starts_with("sqlite_"));
+            self.saw_marks_changed.update(|saw| saw || (table_name == SYNC_WRITERS && !is_key));
         }
         if let AuthAction::Function { function_name: "match" } = context.action {
             self.saw_match.set(true);
@@ -167,6 +186,8 @@ impl Guard {
     }
 }
 
+pub const KEEP_MARKS: &str = "tidewater_sync_writers keeps phones' writes from being applied twice, \
+    so it can't be changed or dropped: have your tool leave that table out";
 pub const NO_ATTACH: &str =
     "SQL can reach only its own database: use `tidewater db export` for a copy in a file";
 const NO_TEMP: &str = "temporary objects are not available, as connections are shared: \

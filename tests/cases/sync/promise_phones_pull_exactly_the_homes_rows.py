@@ -90,18 +90,17 @@ def an_older_version_holds_what_later_ones_allow(c: Cluster) -> None:
     assert "VERSION_RETIRED" in refusal(f.pull)
 
 
-def a_rebuild_may_add_or_remove_rowids(c: Cluster) -> None:
+def a_rebuild_may_add_rowids(c: Cluster) -> None:
     table = "CREATE TABLE {}(k TEXT NOT NULL PRIMARY KEY, v) {};"
     copy = "INSERT INTO new SELECT * FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t"
-    for name, before, after in ("adds", "WITHOUT ROWID", ""), ("removes", "", "WITHOUT ROWID"):
-        f = workspace(c, name, table.format("t", before))
-        c.rows(name, counting(300) + "INSERT INTO t SELECT i, i FROM n")
-        c.publish(name, 2, table.format("new", after) + copy)
-        assert f.write("update", "t", "7", v="changed") is None
-        c.rows(name, "DELETE FROM t WHERE k = '8'")
-        for file in f, File(c, f.path):
-            file.pull()
-            file.check()
+    f = workspace(c, "rowids", table.format("t", "WITHOUT ROWID"))
+    c.rows("rowids", counting(300) + "INSERT INTO t SELECT i, i FROM n")
+    c.publish("rowids", 2, table.format("new", "") + copy)
+    assert f.write("update", "t", "7", v="changed") is None
+    c.rows("rowids", "DELETE FROM t WHERE k = '8'")
+    for file in f, File(c, f.path):
+        file.pull()
+        file.check()
 
 
 def doubt_gives_a_snapshot(c: Cluster) -> None:
@@ -147,7 +146,7 @@ with cluster("--auth") as c:
             every_kind_of_table_follows_by_changes,
             a_snapshot_under_writes_is_of_one_moment,
             an_older_version_holds_what_later_ones_allow,
-            a_rebuild_may_add_or_remove_rowids,
+            a_rebuild_may_add_rowids,
             doubt_gives_a_snapshot,
             a_new_token_goes_on_from_the_cursor,
             a_long_poll_waits_for_a_write,

@@ -123,6 +123,30 @@ def own_tables_go_by_their_ids(c: Cluster) -> None:
     assert f.write("insert", "notes", id="m") == "SCHEMA_CHANGED"
 
 
+def no_tool_undoes_the_marks(c: Cluster) -> None:
+    f, marks = workspace(c, "tools", JOBS), "tidewater_sync_writers"
+    edit = f.seal(f.op("update", "jobs", "a", cost=1))
+    assert f.push(edit) == (1, None)
+    for sql in (
+        "DROP TABLE {}",
+        "DELETE FROM {}",
+        "UPDATE {} SET last = 0",
+        "ALTER TABLE {} RENAME TO x",
+    ):
+        assert "leave that table out" in refusal(lambda it=sql: c.rows("tools", it.format(marks)))
+    assert f.push(edit) == (1, None)
+    assert c.rows("tools", "SELECT what FROM log") == [[1]]
+
+
+def any_lasting_failure_is_a_rejection(c: Cluster) -> None:
+    stale_index = """CREATE VIRTUAL TABLE search USING fts5(title, content=jobs);
+        CREATE TRIGGER gone AFTER DELETE ON jobs BEGIN
+          INSERT INTO search(search, rowid, title) VALUES ('delete', old.rowid, old.title); END"""
+    f = workspace(c, "stale", JOBS + stale_index)
+    assert f.write("delete", "jobs", "a") == "INVALID"
+    assert f.write("insert", "jobs", id="b") is None
+
+
 def a_file_keeps_to_its_database_and_its_token(c: Cluster) -> None:
     f = workspace(c, "tied", JOBS)
     reader = File(c, "tied", c.manage("POST", "tokens", {"db": "tied", "read_only": True})["token"])
@@ -146,6 +170,8 @@ with cluster("--auth") as c:
             what_cannot_be_synced_is_rejected,
             values_keep_their_class_and_bytes,
             own_tables_go_by_their_ids,
+            no_tool_undoes_the_marks,
+            any_lasting_failure_is_a_rejection,
             a_file_keeps_to_its_database_and_its_token,
         ],
     )

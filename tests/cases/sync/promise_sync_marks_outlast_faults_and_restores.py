@@ -21,6 +21,13 @@ with three_regions() as c:
     c.manage("POST", "history/acme/fork", {"name": "twin", "region": c.region, "at": now()})
     twin = File(c, "twin")
     twin.check()
+    exported = c.folder.parent / "acme.sqlite"
+    c.cli("db", "export", "acme", exported).check_returncode()
+    c.cli(
+        "db", "create", "again", "--region", c.region, "--app", "acme", "--from", exported
+    ).check_returncode()
+    for name in "twin", "again":
+        assert c.rows(name, "SELECT last FROM tidewater_sync_writers") == [[2]]
     twin.state = f.state
     assert "another database" in refusal(lambda: twin.push(kept))
     assert "another database" in refusal(twin.pull)

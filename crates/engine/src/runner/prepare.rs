@@ -50,6 +50,7 @@ impl Runner<'_, '_> {
 
         let guard = &self.host.guard;
         _ = (guard.take_pragma(), guard.take_remnants_read(), guard.take_searched());
+        guard.take_marks_changed();
         let prepared = guard.watching(kind, || Prepared::new(&self.connection.handle, &sql));
         let (is_reported, searched) = (guard.take_remnants_read(), guard.take_searched());
         let pragma = guard.take_pragma().filter(|_| kind == Kind::Pragma);
@@ -66,6 +67,9 @@ impl Runner<'_, '_> {
             }
         };
 
+        if guard.take_marks_changed() && !is_exact {
+            return Err(Code::BadRequest.error(crate::guard::KEEP_MARKS).into());
+        }
         let (kind, writes) = match (kind, pragma) {
             (_, Some(Handling::Store)) => (Kind::Ddl, true),
             (_, Some(handling)) => (kind, handling == Handling::Write),

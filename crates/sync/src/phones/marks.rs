@@ -135,7 +135,8 @@ impl Marks {
             0 => insert(0..=seq.0, None),
             _ => Statement::new(
                 format!(
-                    "UPDATE {SYNC_WRITERS} SET last = ? WHERE writer = ? AND first = 0 AND last = ?"
+                    "REPLACE INTO {SYNC_WRITERS} SELECT writer, 0, ?, NULL FROM {SYNC_WRITERS}
+                     WHERE writer = ? AND first = 0 AND last = ?"
                 ),
                 vec![seq.0.into(), id.clone(), mark.into()],
             ),

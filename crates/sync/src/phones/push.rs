@@ -245,9 +245,8 @@ fn judge(error: SqlError, role: Role) -> Result<Ran> {
     let is_constraint = error.code.starts_with("SQLITE_CONSTRAINT");
     let is_unmet = error.message.contains(UNMET);
     let lasting = [Code::BadRequest, Code::SchemaLocked, Code::TooLarge, Code::Conflict];
-    let is_lasting = lasting.iter().any(|code| error.is(*code))
-        || ["SQLITE_MISMATCH", "SQLITE_TOOBIG", "SQLITE_FULL", "SQLITE_UNKNOWN", "SQL_INPUT_ERROR"]
-            .contains(&&*error.code);
+    // SQLite's own failures count as `BAD_REQUEST`.
+    let is_lasting = lasting.contains(&Error::from(error.clone()).code);
     let (place, op, why) = match role {
         _ if error.is(Code::VersionRetired) => return Ok(Ran::Overtaken),
         // The limit is on the whole request, of which this transaction may be a small part.
