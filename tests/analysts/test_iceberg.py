@@ -25,6 +25,7 @@ TABLES = {
         "cost_real": "as_real(cost)",
         "reading_integer": "as_integer(reading)",
         "reading_text": "as_text(reading)",
+        "reading": "reading::bigint",
         "photo": "photo",
         "priority": "priority",
     },

@@ -41,6 +41,11 @@ impl Cells {
         }))
     }
 
+    /// How many are not NULL.
+    pub fn count(&self) -> usize {
+        self.0.len() - self.0.logical_null_count()
+    }
+
     pub fn iter(&self) -> Box<dyn Iterator<Item = ValueRef<'_>> + '_> {
         fn boxed<'a, T: 'a>(
             values: impl IntoIterator<Item = Option<T>> + 'a,

@@ -1,6 +1,7 @@
 //! Runs queries on threads of their own, at low priority and within a memory limit, so that they
 //! can't starve ingest. Dropping an [`Answer`] cancels its query.
 
+use crate::declared::refuse_misfits;
 use crate::erasures::Scanned;
 use crate::errors::{crashed, for_user, from_lake};
 use crate::memory::{QueryMemory, text_too_large};
@@ -319,7 +320,9 @@ impl Output {
         while let Some(batch) = batches.next().await.transpose()? {
             let skipped = to_skip.min(batch.num_rows());
             to_skip -= skipped;
-            let (_, columns, rows) = batch.slice(skipped, batch.num_rows() - skipped).into_parts();
+            let (_, mut columns, rows) =
+                batch.slice(skipped, batch.num_rows() - skipped).into_parts();
+            refuse_misfits(&columns.split_off(planned.schema.fields().len()))?;
             if rows > 0 {
                 let options = RecordBatchOptions::new().with_row_count(Some(rows));
                 let schema = planned.schema.clone();

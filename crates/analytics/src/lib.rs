@@ -6,6 +6,7 @@
 
 mod cells;
 mod computed;
+mod declared;
 mod dialect;
 mod engine;
 mod erasures;

@@ -7,7 +7,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use std::io;
 use tidewater_formats::{Unreadable, stored::HEAD};
 use tidewater_model::updates::ClusterVersion;
-use tidewater_model::{Result, SnapshotId};
+use tidewater_model::{Result, SnapshotId, Timestamp};
 use tidewater_net::Net;
 
 /// Fails if a newer version of Tidewater has written `head`. Any other trouble is reported later.
@@ -27,6 +27,17 @@ impl Lake {
     pub fn head_version(&self) -> Option<ClusterVersion> {
         let head = self.objects.latest();
         (head.snapshot > SnapshotId(0)).then_some(head.version)
+    }
+
+    /// Whether the lake had been finalized at cluster version 4 by this snapshot. It never changes.
+    pub async fn has_declared_types(&self, snapshot: SnapshotId) -> Result<bool> {
+        let head = self.objects.at_least(snapshot).await?;
+        Ok(head.declared_types_from.is_some_and(|first| first.0 <= snapshot))
+    }
+
+    /// When that was, if the newest `head` that this node has seen says so.
+    pub fn declared_types_since(&self) -> Option<Timestamp> {
+        self.objects.latest().declared_types_from.map(|first| first.1)
     }
 
     /// Asks the committer once. [`Lake::head_version`] then says what came of it.

@@ -3,6 +3,7 @@
 //! Every file is sorted by database id, table, rowid, key, LSN and sequence. Every column has a
 //! Parquet field id that never changes, so Iceberg readers can use the files as they are.
 
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde::{Deserialize, Serialize};
@@ -176,6 +177,17 @@ pub fn shreds_of(schema: &Schema) -> impl Iterator<Item = (usize, Shred)> {
     })
 }
 
-fn with_id(field: Field, id: i32) -> Field {
+/// Columns that outside readers get beside the stored ones, and that are computed from those.
+pub trait Derived: Sync {
+    fn inputs(&self) -> Vec<Shred>;
+
+    /// One that has a stored column's name takes its place.
+    fn fields(&self) -> Vec<Field>;
+
+    /// It is given each of a file's rows once, in order, with the residual and the inputs.
+    fn arrays(&self, stored: &RecordBatch) -> Vec<ArrayRef>;
+}
+
+pub fn with_id(field: Field, id: i32) -> Field {
     field.with_metadata(HashMap::from([(PARQUET_FIELD_ID_META_KEY.into(), id.to_string())]))
 }

@@ -34,6 +34,7 @@ mod series;
 pub mod sql;
 mod storage;
 mod text;
+mod time_units;
 mod upgrade;
 mod virtual_table;
 mod withdrawals;
@@ -59,6 +60,7 @@ pub use report::{Outlook, outlooks};
 pub use retyping::{generating_clauses, hidden_columns, retyped_columns, retyped_columns_in};
 pub use rollout::not_rolled_out;
 pub use tidewater_sqlite::giving_stored;
+pub use time_units::{TimeUnit, time_units};
 pub use upgrade::{
     FOR_OLDER_VERSIONS, Failure, Inputs, Large, Part, Partings, Recorder, Repeatable, Route,
     Shortcut, has_heirs, index_doubts, is_sound_by_itself, may_have_lost_words, net_changes,

@@ -9,6 +9,7 @@ use crate::effects::Effects;
 use crate::plan_sharing::Shared;
 use crate::retypes::Retypes;
 use crate::storage::Storage;
+use crate::time_units::TimeUnits;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_formats::{codec, stored::PLAN};
@@ -45,6 +46,9 @@ pub struct Plan {
     /// The moved columns whose writes by older versions need not reach the copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub abandoned: Option<Since<4, Vec<(TableId, ColumnId)>>>,
+    /// `None` if no migration up to this one has stated a unit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_units: Option<Since<4, TimeUnits>>,
 }
 
 /// A point in a migration at which a database stops, and the schema at that point.

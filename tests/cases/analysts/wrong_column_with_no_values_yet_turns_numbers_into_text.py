@@ -2,6 +2,7 @@
 
 # H5. No row has ever had text, and PostgreSQL and the home agree. The control has one value in each.
 
+import os
 import sys
 
 from harness import cluster, finish
@@ -19,6 +20,9 @@ QUERIES = [
        UNION ALL SELECT j.id, j.agreed FROM jobs j JOIN w ON j.id = w.id + 1)
        SELECT * FROM w ORDER BY id""",
 ]
+# Before cluster version 4, every column has the type of its values.
+os.environ["TIDEWATER_SPEAKS"] = "3-3"
+
 with cluster("--lakes", 1) as c:
     c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, due DATETIME, hours INTEGER);")
     c.create("acme", "field")

@@ -14,7 +14,7 @@ with tempfile.TemporaryDirectory() as scratch:
     folder = Path(scratch, "cluster")
     os.environ["TIDEWATER_PLANT"] = "note-no-wide-values"
     with cluster(folder=folder) as c:
-        c.publish("field", 1, "CREATE TABLE customers(name TEXT, note TEXT);")
+        c.publish("field", 1, "CREATE TABLE customers(name, note TEXT);")
         c.create("acme", "field")
         c.rows("acme", "INSERT INTO customers VALUES ('Meier', 'a' || char(65533))")
         before = now()

@@ -8,7 +8,7 @@ from analysts_kit import conversation, reply_text
 from harness import Failure, cluster, finish, now
 
 BLEND = "coalesce(hours, 'none')"
-RECURSION = """WITH RECURSIVE w(id, done) AS (SELECT id, done FROM jobs WHERE id = 1 UNION ALL
+RECURSION = """WITH RECURSIVE w(id, done) AS (SELECT id, done + 0 FROM jobs WHERE id = 1 UNION ALL
     SELECT j.id, w.done + j.done FROM w JOIN jobs j ON j.id = w.id + 1) SELECT done FROM w ORDER BY id"""
 ANSWERS: dict[str, object] = {
     f"SELECT {BLEND} FROM jobs ORDER BY 1": [[9], [10], ["none"]],

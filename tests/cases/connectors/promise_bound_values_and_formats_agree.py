@@ -15,7 +15,7 @@ from harness import cluster, finish
 
 psycopg, asyncpg = need("psycopg"), need("asyncpg")
 SCHEMA = """
-CREATE TABLE jobs(id INTEGER PRIMARY KEY, n INTEGER, r REAL, d DECIMAL(9, 2), u, w, at DATETIME);
+CREATE TABLE jobs(id INTEGER PRIMARY KEY, n INTEGER, r REAL, d DECIMAL(9, 2), u, w, at EPOCH);
 CREATE VIEW twice AS SELECT id, 2 * n AS v FROM jobs;
 """
 ROWS = """INSERT INTO jobs VALUES (1, 9, 9.5, 9, 9, 9, 9), (2, 10, 10, 10, 10, 10.5, 10),

@@ -26,7 +26,7 @@ async def mistakes(url: str) -> list[str]:
 
 
 with cluster() as c:
-    declared = "INTEGER" if CONTROL else "TIMESTAMP"
+    declared = "INTEGER" if CONTROL else "EPOCH"
     c.publish("field", 1, f"CREATE TABLE jobs(id INTEGER PRIMARY KEY, opened {declared});")
     c.create("acme", "field")
     c.rows("acme", f"INSERT INTO jobs VALUES (1, {AT})")

@@ -1,15 +1,10 @@
-"""Most joins of two DuckDBs that share a token are refused, once a table has had two changes of type, or one before finalizing.
+"""Most joins of two DuckDBs that share a token are refused, once a table has had a change of type.
 
-Each query is a plain join with no BEGIN. The manual says that such joins "may be refused", but only after two changes.
-With --unfinalized the cluster speaks version 2, and one type changes. With --control, the two DuckDBs take turns.
+Each query is a plain join with no BEGIN. With --control, the two DuckDBs take turns.
 
 Promises H4 and G4.
-
-Cause: duckdb/exports.rs, `moment_for` refuses whenever the token's open transactions have exported two snapshots.
 """
 
-import os
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -17,13 +12,10 @@ from typing import Any
 from connectors_kit import CONTROL, duckdb_with, need, postgres_url, settle
 from harness import cluster, finish
 
-IS_UNFINALIZED: bool = "--unfinalized" in sys.argv
-SCHEMA: str = """CREATE TABLE jobs(id INTEGER PRIMARY KEY, hours INTEGER, miles INTEGER);
+SCHEMA: str = """CREATE TABLE jobs(id INTEGER PRIMARY KEY, hours, miles);
 CREATE TABLE bills(id INTEGER PRIMARY KEY, n INTEGER);
 INSERT INTO jobs VALUES (1, 1, 1); INSERT INTO bills VALUES (1, 0);"""
 JOIN: str = "SELECT sum(hours + n) AS total FROM pg.jobs JOIN pg.bills USING (_db, id)"
-if IS_UNFINALIZED:
-    os.environ["TIDEWATER_SPEAKS"] = "1-2"
 
 with cluster() as c:
 
@@ -49,9 +41,8 @@ with cluster() as c:
 
     c.publish("field", 1, SCHEMA)
     c.create("acme", "field")
-    for column in ["hours"] if IS_UNFINALIZED else ["hours", "miles"]:
-        attach().close()
-        c.rows("acme", f"UPDATE jobs SET {column} = 1.5")
+    attach().close()
+    c.rows("acme", "UPDATE jobs SET hours = 1.5, miles = 1.5")
     report = f"SELECT sum(sin(total + range)) FROM ({JOIN}), range(150000000)"
     with ThreadPoolExecutor(1 if CONTROL else 2) as pool:
         ends = [it for each in pool.map(work, [JOIN, report]) for it in each]

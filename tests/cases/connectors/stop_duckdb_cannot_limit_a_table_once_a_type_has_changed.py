@@ -18,7 +18,7 @@ with cluster() as c:
         duck.execute(f"ATTACH '{postgres_url(c, 'field')}' AS pg (TYPE postgres, READ_ONLY)")
         return duck
 
-    c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, hours INTEGER)")
+    c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, hours)")
     c.create("acme", "field")
     c.rows("acme", "INSERT INTO jobs VALUES (1, 1)")
     with attach() as earlier:

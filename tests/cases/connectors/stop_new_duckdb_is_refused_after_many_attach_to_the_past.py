@@ -28,7 +28,7 @@ with cluster() as c:
         except need("duckdb").Error as error:
             refused.append(f"{who}: {sql}:{str(error).partition('ERROR: ')[2][:90]}")
 
-    c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, hours INTEGER)")
+    c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, hours)")
     c.create("acme", "field")
     c.rows("acme", "INSERT INTO jobs VALUES (1, 10)")
     settle(c, "field")

@@ -4,10 +4,14 @@
 # the row cures the live table, but history keeps it until retention ends. 0.3.0 sent the column as
 # text to a DuckDB that attached afterwards. The control writes NULL.
 
+import os
 from connectors_kit import CONTROL, duckdb_with, need, postgres_url, settle
 from harness import cluster, finish
 
 duck = duckdb_with("postgres_scanner")
+
+# Before cluster version 4, every column has the type of its values.
+os.environ["TIDEWATER_SPEAKS"] = "3-3"
 
 with cluster() as c:
     c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, hours INTEGER);")

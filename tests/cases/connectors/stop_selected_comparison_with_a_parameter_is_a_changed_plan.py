@@ -25,7 +25,7 @@ async def ask(url: str) -> object:
 
 
 with cluster("--lakes", 1) as c:
-    c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, hours INT);")
+    c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, hours NUMBER);")
     c.create("acme", "field")
     c.rows("acme", "INSERT INTO jobs VALUES (1, 8), (2, 'n/a')")
     settle(c, "field")

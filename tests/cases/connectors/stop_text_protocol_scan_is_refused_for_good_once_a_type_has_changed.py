@@ -12,7 +12,7 @@ from connectors_kit import CONTROL, duckdb_with, need, postgres_url, settle
 from harness import cluster, finish
 
 with cluster() as c:
-    c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, hours INTEGER)")
+    c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, hours)")
     c.create("acme", "field")
     query: str = f"SELECT hours FROM postgres_scan('{postgres_url(c, 'field')}', 'public', 'jobs')"
     for hours in 1, 1.5:

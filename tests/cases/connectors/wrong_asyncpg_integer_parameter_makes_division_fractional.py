@@ -20,7 +20,7 @@ async def bound(url: str) -> Rows:
 
 
 with cluster() as c:
-    declared = "INTEGER" if CONTROL else "DATETIME"
+    declared = "INTEGER" if CONTROL else "EPOCH"
     c.publish("field", 1, f"CREATE TABLE jobs(id INTEGER PRIMARY KEY, opened {declared});")
     c.create("acme", "field")
     c.rows("acme", "INSERT INTO jobs VALUES (1, 1700000000), (2, 1700000500)")

@@ -9,7 +9,7 @@ psycopg = need("psycopg")
 SQL = "SELECT price FROM jobs WHERE id = 1"
 
 with cluster("--lakes", 1) as c:
-    c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, price DECIMAL(10, 2));")
+    c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, price NUMBER(10, 2));")
     c.create("acme", "field")
     c.rows("acme", "INSERT INTO jobs VALUES (1, 10)")
     settle(c, "field")

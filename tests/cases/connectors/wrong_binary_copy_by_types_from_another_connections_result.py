@@ -11,7 +11,7 @@ from stress_kit import settings_of
 
 psycopg = need("psycopg")
 SCHEMA = """
-CREATE TABLE jobs(id INTEGER PRIMARY KEY, price DECIMAL(10, 2));
+CREATE TABLE jobs(id INTEGER PRIMARY KEY, price NUMBER(10, 2));
 CREATE VIEW dearest AS SELECT max(price) - 10 AS extra FROM jobs;
 """
 SQL = "SELECT price FROM jobs WHERE id = 1"

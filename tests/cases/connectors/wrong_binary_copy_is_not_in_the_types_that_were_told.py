@@ -3,6 +3,7 @@
 # H4. A binary COPY names no types. DuckDB and psycopg go by the catalogs, and ADBC and DuckDB's
 # postgres_query by a description of the query.
 
+import os
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -54,6 +55,9 @@ def copied(db: Any, types: list[Any], sql: str) -> object:
         return list(reply.rows())
 
 
+# Before cluster version 4, every column has the type of its values.
+os.environ["TIDEWATER_SPEAKS"] = "3-3"
+
 with cluster("--lakes", 1) as c:
     c.publish("field", 1, SCHEMA)
     c.create("acme", "field")
@@ -73,11 +77,14 @@ with cluster("--lakes", 1) as c:
             cursor.execute(sql)
             return repr(cursor.fetchall())
 
-    def check_all(duck: Callable[[str], object], first_price: str) -> None:
+    def check_all(duck: Callable[[str], object], first_price: str, joins: bool = True) -> None:
         check(duck, FIRST, [(10, 7)])
-        check(duck, "SELECT count(*) FROM jobs a JOIN jobs b USING (id) WHERE id < 3", [(2,)])
+        join = "SELECT count(*) FROM jobs a JOIN jobs b USING (id) WHERE id < 3"
+        check(duck, join, [(2,)] if joins else "outside its transaction")
         check(in_arrow, "SELECT price FROM jobs WHERE id = 1", f"[({first_price},)]")
-        check(duck, "FROM postgres_query('lake', 'SELECT min(price) FROM jobs')", [(10,)])
+        query = "FROM postgres_query('lake', 'SELECT min(price){} FROM jobs')"
+        check(duck, query.format(""), [(10,)] if first_price == "10" else "cast the column")
+        check(duck, query.format("::float8"), [(10,)])
         for condition, ids in [
             ("note < 8", [1]),
             ("note IN (7, 8)", [1]),
@@ -135,7 +142,7 @@ with cluster("--lakes", 1) as c:
     write("INSERT INTO jobs(id, size, zip) VALUES (4, 0.5, '007')")
     third = attached(url)
     check(attached(url, "SET pg_pages_per_task = 10"), "SELECT hours FROM jobs", "RESET")
-    check_all(third, "10.0")
+    check_all(third, "10.0", joins=False)
     check(
         third, "SELECT min(size), max(fax), min(zip), max(code) FROM jobs", [(0.5, 0.5, "007", 10)]
     )

@@ -21,7 +21,7 @@ with cluster("--lakes", 1) as c:
     with psycopg.connect(postgres_url(c, "field")) as connection:
         try:
             sql = "SELECT id, price FROM jobs WHERE price = ANY(%s)"
-            got = [list(row) for row in connection.execute(sql, [prices])]
+            got = [[id, float(price)] for id, price in connection.execute(sql, [prices])]
         except psycopg.Error as error:
             finish(True, f"refused: {error}")
     finish(got == want, f"expected {want} for the prices {prices}, got {got}")

@@ -1,4 +1,4 @@
-"""An attached DuckDB says that max is 9 of 9 and 100, in a widened, untyped or DATETIME column."""
+"""An attached DuckDB says that max is 9 of 9 and 100, in a widened, untyped or EPOCH column."""
 
 # H4. The catalogs now list such columns as text, though they have only ever held numbers. DuckDB
 # attaches after the release, so nothing is stale. 0.3.0 gave 100 for each. The control declares
@@ -8,7 +8,7 @@ from connectors_kit import CONTROL, duckdb_with, postgres_url, settle
 from harness import cluster, finish
 
 COLUMNS = (
-    "cost REAL, score REAL, opened REAL" if CONTROL else "cost INTEGER, score, opened DATETIME"
+    "cost REAL, score REAL, opened REAL" if CONTROL else "cost INTEGER, score, opened EPOCH"
 )
 SQL = "SELECT max(cost), max(score), max(opened) FROM jobs"
 duck = duckdb_with("postgres_scanner")

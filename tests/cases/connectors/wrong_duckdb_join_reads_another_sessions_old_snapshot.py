@@ -3,18 +3,15 @@
 It has just read n = 1 from that table, and its join then reads n = 0, with no error. The table has had two changes of type.
 With --control, the other DuckDB has committed.
 
-Promises H4, P4 and P5.
-
-Cause: `moment_for` in duckdb/exports.rs gives a scan any one snapshot that its token has exported, also if its own
-DuckDB has exported none.
+Promises H4, P4 and P5. A refusal to read outside the transaction passes.
 """
 
 from typing import Any
 
-from connectors_kit import CONTROL, duckdb_with, postgres_url, settle
+from connectors_kit import CONTROL, duckdb_with, need, postgres_url, settle
 from harness import cluster, finish
 
-SCHEMA: str = """CREATE TABLE jobs(id INTEGER PRIMARY KEY, n INT, hours INT, miles INT);
+SCHEMA: str = """CREATE TABLE jobs(id INTEGER PRIMARY KEY, n INT, hours, miles);
 CREATE TABLE bills(id INTEGER PRIMARY KEY, n INT);
 CREATE TRIGGER billed AFTER UPDATE ON jobs BEGIN UPDATE bills SET n = new.n; END;
 INSERT INTO jobs VALUES (1, 0, 1, 1); INSERT INTO bills VALUES (1, 0);"""
@@ -40,5 +37,8 @@ with cluster() as c:
         c.rows("acme", "UPDATE jobs SET n = 1")
         with attach(", ISOLATION_LEVEL 'READ COMMITTED'") as duck:
             assert duck.execute("SELECT n FROM pg.jobs").fetchall() == [(1,)]
-            got = {duck.execute(JOIN).fetchall()[0] for _ in range(5)}
+            try:
+                got = {duck.execute(JOIN).fetchall()[0] for _ in range(5)}
+            except need("duckdb").Error as error:
+                finish("outside its transaction" in str(error), f"refused: {error}")
     finish(got == {(1, 1)}, f"the joins give {got}, and both tables have 1")

@@ -9,7 +9,7 @@ from connectors_kit import CONTROL, duckdb_with, postgres_url, settle
 from harness import cluster, finish
 
 SCHEMA = """
-CREATE TABLE jobs(id INTEGER PRIMARY KEY, n INTEGER, hours INTEGER, miles INTEGER);
+CREATE TABLE jobs(id INTEGER PRIMARY KEY, n INTEGER, hours, miles);
 CREATE TABLE bills(id INTEGER PRIMARY KEY, n INTEGER);
 CREATE TRIGGER billed AFTER UPDATE ON jobs BEGIN UPDATE bills SET n = new.n; END;
 INSERT INTO jobs VALUES (1, 0, 1, 1);

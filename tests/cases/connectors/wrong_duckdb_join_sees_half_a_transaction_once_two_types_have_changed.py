@@ -1,45 +1,51 @@
 """Once two columns have changed their types in turn, an attached DuckDB's joins of that table read two snapshots.
 
-Promises H20, H4 and P4. Every transaction sets `jobs.n` and `bills.n` alike. With --control, no type changes.
+Promises H20, H4 and P4. Every transaction sets `jobs.n` and `bills.n` alike. After the second change the join may be
+refused, but then it must be answered for a new token, as the refusal says.
 """
 
 from typing import Any
 
-from connectors_kit import CONTROL, duckdb_with, postgres_url, settle
+from connectors_kit import duckdb_with, need, new_tokens_url, settle
 from harness import cluster, finish
 
 SCHEMA = """
-CREATE TABLE jobs(id INTEGER PRIMARY KEY, n INTEGER, hours INTEGER, miles INTEGER);
+CREATE TABLE jobs(id INTEGER PRIMARY KEY, n INTEGER, hours, miles);
 CREATE TABLE bills(id INTEGER PRIMARY KEY, n INTEGER);
 CREATE TRIGGER billed AFTER UPDATE ON jobs BEGIN UPDATE bills SET n = new.n; END;
 INSERT INTO jobs VALUES (1, 0, 1, 1);
 INSERT INTO bills VALUES (1, 0);
 """
-NEW = 2 if CONTROL else 1.5
 
-with cluster() as c:
+with cluster("--auth") as c:
 
-    def attach(threads: int) -> Any:
+    def attach(url: str, threads: int) -> Any:
         settle(c, "field")
         duck = duckdb_with("postgres_scanner")
         duck.execute(f"SET threads = {threads}")
-        duck.execute(f"ATTACH '{postgres_url(c, 'field')}' AS pg (TYPE postgres, READ_ONLY)")
+        duck.execute(f"ATTACH '{url}' AS pg (TYPE postgres, READ_ONLY)")
         return duck
 
-    c.publish("field", 1, SCHEMA)
-    c.create("acme", "field")
-    with attach(1) as earlier:
-        earlier.execute("FROM pg.jobs").fetchall()
-    torn = []
-    for column in "hours", "miles":
-        c.rows("acme", f"UPDATE jobs SET {column} = {NEW}")
+    def check_joins(url: str, column: str, may_refuse: bool) -> None:
         join = f"SELECT j.n - b.n, {column} FROM pg.jobs j JOIN pg.bills b USING (_db, id)"
         for threads in 1, 4:
-            with attach(threads) as duck:
+            with attach(url, threads) as duck:
                 duck.execute("BEGIN; FROM pg.bills").fetchall()
                 c.rows("acme", "UPDATE jobs SET n = n + 1")
                 settle(c, "field")
-                if (got := duck.execute(join).fetchall()) != [(0, NEW)]:
-                    torn.append(f"{got} after {column} changed, with {threads} threads")
-                duck.execute("ROLLBACK")
+                try:
+                    if (got := duck.execute(join).fetchall()) != [(0, 1.5)]:
+                        torn.append(f"{got} after {column} changed, with {threads} threads")
+                except need("duckdb").Error as error:
+                    assert may_refuse and "Attach with a new token" in str(error), error
+
+    c.publish("field", 1, SCHEMA)
+    c.create("acme", "field")
+    first, torn = new_tokens_url(c, "field"), list[str]()
+    with attach(first, 1) as earlier:
+        earlier.execute("FROM pg.jobs").fetchall()
+    for column in "hours", "miles":
+        c.rows("acme", f"UPDATE jobs SET {column} = 1.5")
+        check_joins(first, column, may_refuse=column == "miles")
+    check_joins(new_tokens_url(c, "field"), "miles", may_refuse=False)
     finish(not torn, "; ".join(torn) or "each join read one snapshot")

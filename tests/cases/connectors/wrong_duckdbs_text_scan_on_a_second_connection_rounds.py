@@ -7,7 +7,7 @@ from connectors_kit import duckdb_with, need, postgres_url, settle
 from harness import cluster, finish
 
 with cluster() as c, duckdb_with("postgres_scanner") as duck:
-    c.publish("field", 1, "CREATE TABLE jobs(hours INTEGER)")
+    c.publish("field", 1, "CREATE TABLE jobs(hours)")
     c.create("acme", "field")
     c.rows("acme", "INSERT INTO jobs VALUES (10)")
     settle(c, "field")

@@ -13,7 +13,8 @@ mod views;
 
 pub use classes::{ClassesHeld, held_by};
 pub use generated::{Generator, virtual_columns};
-pub use views::{AppView, ViewQuery, describe_views};
+pub use scratch::add_missing;
+pub use views::{AppView, ViewQuery, describe_views, sources_of_view};
 
 use crate::tables::{Reader, SharedScan};
 use datafusion::arrow::array::RecordBatch;

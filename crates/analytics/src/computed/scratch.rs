@@ -167,6 +167,12 @@ pub fn plain_index(sql: &str) -> String {
 }
 
 impl Copied {
+    /// Those whose values it takes from the lake.
+    pub fn columns_read(&self) -> impl Iterator<Item = ColumnId> {
+        let inputs = self.all_inputs();
+        inputs.flat_map(|it| &it.shreds).map(|shred| shred.column)
+    }
+
     /// As a home at `version` has it, with the columns that are `wanted`, and those from which they are
     /// generated.
     pub fn new(

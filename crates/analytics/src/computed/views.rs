@@ -69,6 +69,12 @@ fn tables_under<'a>(schema: &'a Schema, views: &[&Object]) -> Vec<&'a Table> {
     schema.tables.iter().filter(|table| !table.shadow && is_named(views, &table.name)).collect()
 }
 
+/// The tables that a view may read, and whether it may put the rows of several selects together.
+pub fn sources_of_view<'a>(schema: &'a Schema, name: &str) -> (Vec<&'a Table>, bool) {
+    let views = views_under(schema, name);
+    (tables_under(schema, &views), ["UNION", "VALUES"].iter().any(|word| is_named(&views, word)))
+}
+
 fn indexes_on<'a>(schema: &'a Schema, tables: &[&Table]) -> Vec<&'a Object> {
     let is_on = |sql| tables.iter().any(|table| target(sql).eq_ignore_ascii_case(&table.name));
     schema.objects.iter().filter(|it| it.kind == ObjectKind::Index && is_on(&it.sql)).collect()
@@ -151,6 +157,11 @@ fn collation(connection: &Connection, view: &str, column: &str) -> Result<&'stat
 impl ViewQuery {
     pub fn tables(&self) -> impl Iterator<Item = TableId> {
         self.tables.iter().map(|table| table.id)
+    }
+
+    /// The stored columns that it reads.
+    pub fn columns_read(&self) -> impl Iterator<Item = (TableId, ColumnId)> {
+        self.tables.iter().flat_map(|table| table.columns_read().map(|column| (table.id, column)))
     }
 
     pub fn new(app: &App, view: &Table, now: Timestamp, others: &[OtherVersion]) -> Result<Self> {

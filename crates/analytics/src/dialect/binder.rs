@@ -63,6 +63,8 @@ pub struct Binder {
     pub carried_roles: &'static [Role],
     /// Whether calls get [`tags`].
     pub tags_parts: bool,
+    /// Whether columns have their declared types at the query's snapshot.
+    pub has_declared_types: bool,
 }
 
 impl Binder {
@@ -210,6 +212,9 @@ impl Call<'_> {
             pairs.filter(|(it, to)| it.of != Type::Unknown && it.of.cost_as(*to) != Some(0)).count()
         };
         let Some((_, overload)) = fitting.min_by_key(|it| (it.0, conversions(it.1))) else {
+            if let Some(converted) = self.converted_for(name, &arguments)? {
+                return self.to(name, exprs(converted));
+            }
             let refusal = advice::no_overload(name, &arguments);
             if arguments.iter().any(|it| self.is_blend(it)) {
                 let texts = arguments.into_iter().map(|it| self.as_text_if_blend(it));

@@ -10,6 +10,7 @@ use super::overloads::{self, Body, Overload};
 use super::time::{self, DAY, interval::Span};
 use super::types::{MAX_SCALE, Role, Type, numeric, scale_of};
 use crate::cells::{Cells, text_of};
+use crate::declared;
 use bigdecimal::{RoundingMode, ToPrimitive};
 use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray, new_null_array};
 use datafusion::arrow::compute::cast;
@@ -104,10 +105,35 @@ fn written(call: &Call, mut values: Vec<Value>) -> Result<Expr> {
         ScalarValue::Int64(n) => *n,
         _ => None,
     };
-    match (to, number(1).zip(number(2))) {
+    let cast = |value| match (to, number(1).zip(number(2))) {
         (_, Some((precision, scale))) => call.cast_numeric(value, precision, scale, mode),
         (Some(to), None) => Ok(call.cast(value, &to.data_type(), mode)?.expr),
         (None, None) => internal_err!("a cast has no type"),
+    };
+    let spelled = |written: Expr| call.value(call.to("::text", [written])?);
+    let is_own_column = call.binder.has_declared_types && value.expr.try_as_col().is_some();
+    match value.of {
+        Type::Mixed if value.retyped().is_some() => {
+            match mode == Mode::Tried || to == Some(Type::Text) {
+                true => cast(spelled(value.expr)?),
+                false => cast(call.as_declared(value)?),
+            }
+        }
+        // A misfit is tried as it was written, so that it gives NULL and no error.
+        Type::Boolean
+        | Type::Bigint
+        | Type::Numeric
+        | Type::Double
+        | Type::Date
+        | Type::Timestamp
+        | Type::Timestamptz
+            if mode == Mode::Tried && is_own_column =>
+        {
+            let misfit = cast(spelled(call.to("as_written", [value.expr.clone()])?)?)?;
+            let fits = declared::fits(value.expr.clone(), None);
+            call.to("CASE", [when(fits, cast(value)?).otherwise(misfit)?])
+        }
+        _ => cast(value),
     }
 }
 

@@ -140,7 +140,19 @@ impl Call<'_> {
     /// Prepares the operands of a comparison. SQLite's own types are left as they are, since
     /// [`crate::mixed`] compares those as a home would.
     pub fn comparable(&self, mut values: Vec<Value>) -> Result<Vec<Value>> {
+        values = values.into_iter().map(|it| self.as_time_if_retyped(it)).collect::<Result<_>>()?;
         self.mark_untyped(&mut values)?;
+        // A column's timestamps are in UTC, so an offset in the text beside them counts.
+        if self.binder.has_declared_types
+            && values.iter().any(|it| it.of == Type::Timestamp && it.expr.any_column_refs())
+        {
+            for value in
+                values.iter_mut().filter(|it| it.of == Type::Unknown && it.text().is_some())
+            {
+                let instant = self.passed_as(value.clone(), Type::Timestamptz)?;
+                *value = self.passed_as(instant, Type::Timestamp)?;
+            }
+        }
         if values.iter().any(|it| it.of.is_number())
             && values.iter().all(|it| it.of.is_number() || it.of == Type::Unknown)
         {

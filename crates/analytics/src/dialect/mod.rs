@@ -17,11 +17,12 @@ mod functions;
 mod kernel;
 mod overloads;
 mod recursion;
+mod retyped;
 mod sets;
 mod shared;
 mod syntax;
 mod tags;
-mod time;
+pub mod time;
 mod totals;
 mod types;
 
@@ -42,7 +43,7 @@ pub use syntax::{
 pub use tags::{is_clash, without_tags};
 pub use time::clock_text;
 pub use time::interval::{interval_keys, interval_text};
-pub use types::{Role, is_json};
+pub use types::{FREE_NUMERIC, FREE_SCALE, MAX_SCALE, Role, is_json};
 
 use datafusion::logical_expr::ScalarUDF;
 use parking_lot::Mutex;

@@ -124,7 +124,11 @@ pub fn bind(call: &Call, planned: Expr) -> Result<Expr> {
         measure_range(call, &mut window.params)?;
     }
     let (arguments, is_distinct) = total.arguments()?;
+    let computes = matches!(kind, Treatment::Sum | Treatment::Average | ONE_REAL | TWO_REALS);
     let as_declared = |it: Value| match it.of {
+        Type::Text | Type::Mixed if computes && it.retyped().is_some() => {
+            call.as_number_if_retyped(it)
+        }
         Type::Double => call.passed_as(it, Type::Double),
         Type::Boolean if PASS_A_VALUE_ON.contains(&name) => {
             call.fitted(it, &Type::Boolean.data_type())
@@ -201,9 +205,10 @@ pub fn bind(call: &Call, planned: Expr) -> Result<Expr> {
         (Treatment::Shift, [_] | [_, _] | [_, _, _]) => shift(call, &total, values)?,
         (Treatment::Joined, [value, separator]) if separator.expr.as_literal().is_some() => {
             let text = call.cast(value.clone(), &Type::Text.data_type(), Mode::Implicit)?;
-            // With `DISTINCT` a sort key must be the argument, whose cast only ends its role.
+            // With `DISTINCT` a sort key must be the argument. These sort as their text does.
             if let Expr::AggregateFunction(it) = &mut total.0
-                && value.is_vacant()
+                && (value.is_vacant()
+                    || (is_distinct && matches!(value.of, Type::Date | Type::Timestamp)))
             {
                 let keys = it.params.order_by.iter_mut().filter(|key| key.expr == value.expr);
                 keys.for_each(|key| key.expr = text.expr.clone());

@@ -1,7 +1,9 @@
 //! The dialect's types, and which of them turn into which without being asked.
 
+use crate::declared::Declaration;
 use crate::mixed;
 use datafusion::arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
+use serde::{Deserialize, Serialize};
 use std::fmt;
 
 /// The most digits after the point that a numeric of fixed scale has.
@@ -9,6 +11,9 @@ pub const MAX_SCALE: i8 = 18;
 /// The digits after the point of a numeric with no fixed scale, such as a quotient.
 pub const FREE_SCALE: i8 = 36;
 pub const FREE_NUMERIC: DataType = DataType::Decimal256(76, FREE_SCALE);
+
+/// What it costs to pass an integer for its digits.
+pub const SPELLING_COST: u32 = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Type {
@@ -98,7 +103,7 @@ impl Type {
             (Boolean, Numeric | Double) | (Text | Json, Jsonb) => 8,
             (Text, Timestamp) => 10,
             (Text, Timestamptz) => 11,
-            (Bigint, Text) => 20,
+            (Bigint, Text) => SPELLING_COST,
             _ => return None,
         })
     }
@@ -138,7 +143,7 @@ pub fn numeric(scale: Option<i8>) -> DataType {
 }
 
 /// What a column's values stand for, where their own type doesn't say so.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Role {
     /// The column is a `BOOLEAN`. It stays one of integers, as SQLite lets it hold any.
     Boolean,
@@ -146,22 +151,29 @@ pub enum Role {
     Real,
     /// The column has held no value, and is text only for want of a declaration that says otherwise.
     Vacant,
+    /// The column has been retyped, so it gives its values as written. An operation that needs its
+    /// declared type converts them.
+    Retyped(Declaration),
 }
 
 impl Role {
     const KEY: &str = "tidewater.role";
 
     pub fn given_to(self, field: Field) -> Field {
-        field.with_metadata([(Self::KEY.into(), format!("{self:?}"))].into())
+        let name = serde_json::to_string(&self).expect("it has only plain values");
+        field.with_metadata([(Self::KEY.into(), name)].into())
     }
 
     pub fn of(field: &Field) -> Option<Self> {
-        let name = field.metadata().get(Self::KEY)?;
-        let possible: &[Self] = match field.data_type() {
-            of if of.is_integer() => &[Self::Boolean, Self::Real],
-            of if of.is_string() => &[Self::Vacant],
-            _ => &[],
+        let (role, of) =
+            (serde_json::from_str(field.metadata().get(Self::KEY)?).ok()?, field.data_type());
+        let is_possible = match role {
+            Self::Boolean | Self::Real => of.is_integer(),
+            Self::Vacant => of.is_string(),
+            Self::Retyped(_) => {
+                of.is_integer() || of.is_floating() || of.is_string() || mixed::is_mixed(of)
+            }
         };
-        possible.iter().copied().find(|role| format!("{role:?}") == *name)
+        is_possible.then_some(role)
     }
 }

@@ -2,15 +2,16 @@
 //! any node can make them again.
 
 use super::Catalog;
+use super::publish::Index;
+use super::typed::{Deriving, Strays, Typed};
 use crate::tables::Namesakes;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use moka::future::Cache;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use tidewater_lake::layout::Shred;
 use tidewater_lake::manifest::File;
-use tidewater_lake::{AddedDefault, Lacking, Picked};
+use tidewater_lake::{Lacking, Picked, Scan};
 use tidewater_model::{Code, Error, Result, ShardId};
 
 const CACHED_BYTES: u64 = 64 << 20;
@@ -23,8 +24,14 @@ pub struct Appendix {
     checksum: u32,
 }
 
-pub fn cache() -> Cache<Vec<u8>, Bytes> {
-    let weight = |key: &Vec<u8>, bytes: &Bytes| (key.len() + bytes.len()) as u32;
+/// An appendix's bytes, and the rows that have a value beside one of its typed columns.
+pub type Made = (Bytes, Arc<Strays>);
+
+pub fn cache() -> Cache<Vec<u8>, Made> {
+    let weight = |key: &Vec<u8>, (bytes, strays): &Made| {
+        let rows: usize = strays.values().map(|it| size_of_val(&it[..])).sum();
+        u32::try_from(key.len() + bytes.len() + rows).unwrap_or(u32::MAX)
+    };
     Cache::builder().max_capacity(CACHED_BYTES).weigher(weight).build()
 }
 
@@ -37,18 +44,22 @@ impl Catalog {
     pub async fn appendices(
         &self,
         files: &[Picked],
-        shreds: &[Shred],
-        defaults: &[AddedDefault],
+        Scan { shreds, defaults, .. }: &Scan,
+        typed: &[Typed],
         namesakes: &Namesakes,
-    ) -> Result<Vec<Option<Appendix>>> {
+    ) -> Result<Vec<(Option<Appendix>, Arc<Strays>)>> {
         let of_file = async |file: &Picked| {
             let lake = &self.engine.reader().lake;
             let renames = !namesakes.suffixes_in(file.file()).is_empty();
             let lacking = lake.lacking(file, shreds, defaults).await?;
-            let Some(lacking) = lacking.or(renames.then(Lacking::default)) else { return Ok(None) };
-            let bytes = self.make_appendix(file.shard, file.file(), &lacking, namesakes).await?;
+            let Some(lacking) = lacking.or((renames || !typed.is_empty()).then(Lacking::default))
+            else {
+                return Ok((None, Arc::default()));
+            };
+            let (bytes, strays) =
+                self.make_appendix(file.shard, file.file(), &lacking, typed, namesakes).await?;
             let (bytes, checksum) = (bytes.len() as u64, crc32fast::hash(&bytes));
-            Ok(Some(Appendix { lacking, bytes, checksum }))
+            Ok((Some(Appendix { lacking, bytes, checksum }), strays))
         };
         let all = Vec::from_iter(files.iter().map(of_file));
         stream::iter(all).buffered(FILES_AT_ONCE).try_collect().await
@@ -60,9 +71,11 @@ impl Catalog {
         shard: ShardId,
         file: &File,
         of: &Appendix,
-        namesakes: &Namesakes,
+        index: &Index,
     ) -> Result<Bytes> {
-        let bytes = self.make_appendix(shard, file, &of.lacking, namesakes).await?;
+        let typed = index.typed.as_ref().map_or(&[][..], |it| it);
+        let (bytes, _) =
+            self.make_appendix(shard, file, &of.lacking, typed, &index.namesakes).await?;
         (crc32fast::hash(&bytes) == of.checksum).then_some(bytes).ok_or_else(gone)
     }
 
@@ -71,15 +84,19 @@ impl Catalog {
         shard: ShardId,
         file: &File,
         lacking: &Lacking,
+        typed: &[Typed],
         namesakes: &Namesakes,
-    ) -> Result<Bytes> {
+    ) -> Result<Made> {
         let suffixes = namesakes.suffixes_in(file);
-        let key =
-            postcard::to_stdvec(&(file.id, lacking, &suffixes)).expect("it has only plain values");
+        let key = postcard::to_stdvec(&(file.id, lacking, typed, &suffixes))
+            .expect("it has only plain values");
         let (lake, file, lacking) =
             (self.engine.reader().lake.clone(), file.clone(), lacking.clone());
-        let making =
-            async move { lake.appendix(shard, &file, &lacking, &suffixes).await?.ok_or_else(gone) };
+        let deriving = Deriving::new(typed);
+        let making = async move {
+            let bytes = lake.appendix(shard, &file, &lacking, &suffixes, &deriving).await?;
+            Ok((bytes.ok_or_else(gone)?, deriving.into_strays().into()))
+        };
         let made = self.appendices.try_get_with(key, self.engine.on_own_threads(making));
         made.await.map_err(Arc::unwrap_or_clone)
     }

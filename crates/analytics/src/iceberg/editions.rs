@@ -7,15 +7,18 @@ use super::Catalog;
 use super::manifests::{self, Entry};
 use super::publish::{INDEX_FILE, Index};
 use super::sweep::KEPT_TIME;
+use super::typed::{Strays, Typed};
 use super::writes::Writes;
+use crate::declared::finalized;
 use crate::tables::Namesakes;
 use datafusion::arrow::buffer::BooleanBuffer;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use moka::sync::Cache;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
+use tidewater_lake::layout::Shred;
 use tidewater_lake::manifest::ObjectId;
 use tidewater_lake::{Picked, Scan, View};
 use tidewater_model::{AppId, Result, ShardId, TableId, Timestamp};
@@ -37,7 +40,9 @@ pub fn cache() -> Editions {
     let weight = |_: &_, edition: &Arc<Edition>| {
         let files = edition.picks.values().flat_map(|picks| picks.iter());
         let bytes = files.map(|it| it.memory_bytes() + 2 * size_of::<Listing>()).sum::<usize>();
-        u32::try_from(size_of::<Edition>() + bytes).unwrap_or(u32::MAX)
+        let strays = edition.listings.values().flat_map(|it| it.strays.values());
+        let strays = strays.map(|rows| size_of_val(&rows[..])).sum::<usize>();
+        u32::try_from(size_of::<Edition>() + bytes + strays).unwrap_or(u32::MAX)
     };
     Cache::builder().max_capacity(CACHED_BYTES).weigher(weight).time_to_idle(KEPT_TIME).build()
 }
@@ -45,17 +50,20 @@ pub fn cache() -> Editions {
 pub struct Edition {
     /// With the table's columns and defaults.
     pub scan: Scan,
+    typed: Vec<Typed>,
     namesakes: Namesakes,
     picks: BTreeMap<ShardId, Arc<[Picked]>>,
     /// When the oldest folder that it may name was written.
     began: Timestamp,
     listings: BTreeMap<(ShardId, ObjectId), Listing>,
-    copies: Vec<Entry>,
+    /// With the columns of strays that have a value in them.
+    copies: (Vec<Entry>, BTreeSet<Shred>),
 }
 
 #[derive(Clone)]
 struct Listing {
     data: Entry,
+    strays: Arc<Strays>,
     /// With the live rows that they leave.
     deletes: Option<(Entry, BooleanBuffer)>,
 }
@@ -67,9 +75,20 @@ fn key(file: &Picked) -> (ShardId, ObjectId) {
 impl Edition {
     /// Those of the data files, and those of the position deletes.
     pub fn entries(&self) -> [Vec<Entry>; 2] {
-        let data = self.listings.values().map(|it| &it.data).chain(&self.copies);
+        let data = self.listings.values().map(|it| &it.data).chain(&self.copies.0);
         let deletes = self.listings.values().filter_map(|it| Some(&it.deletes.as_ref()?.0));
         [data.cloned().collect(), deletes.cloned().collect()]
+    }
+
+    /// The columns beside typed ones in which a live row has a value.
+    pub fn columns_with_strays(&self) -> BTreeSet<Shred> {
+        let mut all = self.copies.1.clone();
+        for file in self.live_files(true) {
+            let is_live = |row: &u32| file.keep.value(*row as usize);
+            let strays = self.listings[&key(&file)].strays.iter();
+            all.extend(strays.filter(|(_, rows)| rows.iter().any(is_live)).map(|it| *it.0));
+        }
+        all
     }
 
     fn live_files(&self, shredded: bool) -> Vec<Picked> {
@@ -79,8 +98,8 @@ impl Edition {
 
     /// Whether a file would be served as the same bytes in both.
     fn shows_files_like(&self, other: &Self) -> bool {
-        (&self.scan.shreds, &self.scan.defaults, &self.namesakes.0)
-            == (&other.scan.shreds, &other.scan.defaults, &other.namesakes.0)
+        (&self.scan.shreds, &self.scan.defaults, &self.typed, &self.namesakes.0)
+            == (&other.scan.shreds, &other.scan.defaults, &other.typed, &other.namesakes.0)
     }
 }
 
@@ -90,6 +109,7 @@ impl Catalog {
         &self,
         last: Option<&Edition>,
         scan: Scan,
+        typed: Vec<Typed>,
         view: View,
         writes: &mut Writes,
     ) -> Result<Edition> {
@@ -97,8 +117,8 @@ impl Catalog {
             self.pick_all(last, &scan, view.shards),
             self.engine.reader().namesakes(&scan, view.shards)
         )?;
-        let (began, listings, copies) = (Timestamp::now(), BTreeMap::new(), Vec::new());
-        let mut next = Edition { scan, namesakes, picks, began, listings, copies };
+        let (began, listings, copies) = (Timestamp::now(), BTreeMap::new(), Default::default());
+        let mut next = Edition { scan, typed, namesakes, picks, began, listings, copies };
         let last =
             last.filter(|it| began.since(it.began) < REUSED_TIME && it.shows_files_like(&next));
         next.began = last.map_or(began, |last| last.began);
@@ -115,7 +135,9 @@ impl Catalog {
         let others = next.live_files(false);
         next.copies = match last.filter(|last| last.live_files(false) == others) {
             Some(last) => last.copies.clone(),
-            None => self.write_copies(writes, &next.scan, others, &next.namesakes).await?,
+            None => {
+                self.write_copies(writes, &next.scan, &next.typed, others, &next.namesakes).await?
+            }
         };
         Ok(next)
     }
@@ -156,9 +178,12 @@ impl Catalog {
         View { time, shards, .. }: View,
         writes: &mut Writes,
     ) -> Result<()> {
-        let (Scan { shreds, defaults, .. }, namesakes) = (&edition.scan, edition.namesakes.clone());
-        let appendices = self.appendices(files, shreds, defaults, &namesakes).await?;
-        for (number, (file, appendix)) in files.iter().zip(&appendices).enumerate() {
+        let namesakes = edition.namesakes.clone();
+        let made = self.appendices(files, &edition.scan, &edition.typed, &namesakes).await?;
+        let (appendices, strays): (Vec<_>, Vec<_>) = made.into_iter().unzip();
+        for (number, ((file, appendix), strays)) in
+            files.iter().zip(&appendices).zip(strays).enumerate()
+        {
             let names = self.engine.reader().lake.name_bounds(file).await?;
             let data = Entry {
                 url: writes.folder.url(&format!("data-{number}.parquet")),
@@ -167,12 +192,15 @@ impl Catalog {
                 deletes_from: None,
                 names: names.filter(|_| namesakes.suffixes_in(file.file()).is_empty()),
             };
-            edition.listings.insert(key(file), Listing { data, deletes: None });
+            edition.listings.insert(key(file), Listing { data, strays, deletes: None });
         }
         let files = files.iter().map(|picked| (picked.shard, picked.file().clone())).collect();
         let rows = Scan { shreds: Vec::new(), defaults: Vec::new(), ..edition.scan.clone() };
         let scan = Some((rows, shards));
-        writes.put_object(INDEX_FILE, Index { time, files, appendices, namesakes, scan }).await
+        let typed = (!edition.typed.is_empty()).then(|| finalized(edition.typed.clone()));
+        writes
+            .put_object(INDEX_FILE, Index { time, files, appendices, namesakes, scan, typed })
+            .await
     }
 
     async fn write_deletes(&self, edition: &mut Edition, writes: &mut Writes) -> Result<()> {

@@ -61,7 +61,7 @@ pub async fn read(
             let mut rest = None;
             if let Some(appendix) = appendix.filter(|_| range.end > file.bytes) {
                 let [start, end] = [range.start, range.end].map(|it| it.saturating_sub(file.bytes));
-                let all = catalog.appendix_bytes(shard, file, appendix, &index.namesakes).await?;
+                let all = catalog.appendix_bytes(shard, file, appendix, &index).await?;
                 rest = Some(Ok(all.slice(start as usize..end as usize)));
             }
             (size, range, Body::from_stream(bytes.chain(stream::iter(rest))))

@@ -16,11 +16,11 @@ mod schema;
 mod series;
 mod shown;
 mod sweep;
+mod typed;
 mod writes;
 
 use crate::Engine;
 use axum::routing::get;
-use bytes::Bytes;
 use moka::future::Cache;
 use object_store::ObjectStore;
 use publish::Published;
@@ -51,7 +51,7 @@ struct Catalog {
     /// By their snapshots, and those up to which they heed erasures.
     published: Cache<(AppId, TableId, [SnapshotId; 2]), Arc<Published>>,
     editions: editions::Editions,
-    appendices: Cache<Vec<u8>, Bytes>,
+    appendices: Cache<Vec<u8>, appendices::Made>,
 }
 
 impl Catalog {

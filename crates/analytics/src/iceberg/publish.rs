@@ -5,6 +5,7 @@
 
 use super::appendices::Appendix;
 use super::manifests::{self, Content, Entry, Listed};
+use super::typed::Typed;
 use super::writes::Writes;
 use super::{Catalog, schema};
 use crate::computed::virtual_columns;
@@ -19,6 +20,7 @@ use tidewater_lake::layout::Shred;
 use tidewater_lake::manifest::{File, Stored};
 use tidewater_lake::{ALL_DATABASES, AddedDefault, Focus, Rows, Scan};
 use tidewater_model::schema::Table;
+use tidewater_model::updates::Since;
 use tidewater_model::{Code, Result, ShardId, Timestamp};
 use tidewater_schema::sql::commas;
 
@@ -44,6 +46,9 @@ pub struct Index {
     /// The rows that it shows, and the number of shards then.
     #[serde(default)]
     pub scan: Option<(Scan, u32)>,
+    /// The columns that every appendix computes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub typed: Option<Since<4, Vec<Typed>>>,
 }
 
 impl Stored for Index {
@@ -88,8 +93,7 @@ pub fn is_public(file: &str) -> bool {
 
 impl Catalog {
     pub async fn publish(&self, app: &AppAt, table: &Table) -> Result<Published> {
-        let fields = schema::fields(&app.app, table);
-        let schema = schema::to_json(&fields);
+        let shape = schema::Shape::of(app, table);
         let snapshot = app.view.cut.snapshot.0 as i64;
         let folder = Folder(format!("{}/{snapshot}-{:016x}", app.name(), rand::random::<u64>()));
         let mut writes = Writes::new(self.store().clone(), folder);
@@ -97,9 +101,11 @@ impl Catalog {
         let head = self.engine.reader().lake.last_seen_head();
         let key =
             (app.app.version.app, table.id, head.reseeded_at().max(head.erasures.batch.began));
-        let (last, scan) =
-            (self.editions.get(&key), live_rows(app, table, schema::shreds(&fields)));
-        let edition = self.next_edition(last.as_deref(), scan, app.view, &mut writes).await?;
+        let (last, scan) = (self.editions.get(&key), live_rows(app, table, shape.shreds()));
+        let edition =
+            self.next_edition(last.as_deref(), scan, shape.typed(), app.view, &mut writes).await?;
+        let fields = shape.fields(&edition.columns_with_strays());
+        let schema = schema::to_json(&fields);
         let [data, deletes] = edition.entries();
         let mut listed = Vec::new();
         for (name, content, entries) in [

@@ -187,8 +187,7 @@ impl Catalog {
         let margin = if can_lag { CLOCK_MARGIN } else { Duration::from_millis(1) };
         let mut earlier = last.earlier.map(Since::into_inner).unwrap_or_default();
         shown::add(&mut earlier, &app, last.last_load.plus(margin));
-        let in_force = self.engine.reader().lake.head_version().unwrap_or_default();
-        Ok(Series { earlier: Since::new(in_force, earlier), ..new })
+        Ok(Series { earlier: Some(Since::always(earlier)), ..new })
     }
 
     /// The time that a slow load takes is no pause.

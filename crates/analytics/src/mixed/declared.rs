@@ -3,6 +3,7 @@
 
 use super::functions::Function;
 use super::{Collation, Conversion, Spelling, is_mixed};
+use crate::declared::DeclaredType;
 use crate::dialect::{self, written_cast};
 use crate::rewrite::columns_of;
 use datafusion::arrow::datatypes::DataType;
@@ -35,6 +36,8 @@ pub struct Declared {
     pub gives: Option<(bool, bool)>,
     /// Whether it gives only text that no column would take for a number, such as `'none'`.
     pub is_word: bool,
+    /// The type of a column that is declared for times, but that gives them as they were written.
+    pub time: Option<DeclaredType>,
 }
 
 /// All that one node of a plan can refer to.
@@ -51,6 +54,8 @@ pub struct Scope<'a> {
     pub compares_blurred: Rc<Cell<bool>>,
     /// The same for [`Declared::is_undetermined`].
     pub compares_undetermined: Rc<Cell<bool>>,
+    /// Set once a [`Declared::time`] is compared as text.
+    pub compares_time_as_text: Rc<Cell<bool>>,
 }
 
 impl Scope<'_> {
@@ -76,6 +81,7 @@ impl Scope<'_> {
                     unconverted: None,
                     is_blurred: false,
                     is_undetermined: false,
+                    time: None,
                     ..self.of(operand)
                 },
                 _ => Declared {
@@ -129,6 +135,7 @@ impl Scope<'_> {
             is_blurred: all.iter().any(|it| it.is_blurred)
                 || unconverted.is_some_and(|by| !is_safe(&by)),
             is_undetermined: all.iter().any(|it| it.is_undetermined),
+            time: all.iter().find_map(|it| it.time),
             ..Declared::default()
         }
     }
@@ -216,6 +223,7 @@ fn united(arms: &[(&DataType, Declared)]) -> Declared {
         is_undetermined: arms.iter().any(|arm| arm.1.is_undetermined),
         is_word: arms.iter().all(|arm| arm.1.is_word),
         gives: None,
+        time: arms.iter().find_map(|arm| arm.1.time),
     }
 }
 

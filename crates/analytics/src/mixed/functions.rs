@@ -11,7 +11,8 @@ use std::sync::Arc;
 use tidewater_model::{StorageClass, ValueRef};
 
 /// The functions whose answer depends on how a value was written.
-pub const CLASS_FUNCTIONS: [&str; 3] = ["typeof", "as_integer", "as_real"];
+pub const CLASS_FUNCTIONS: [&str; 6] =
+    ["typeof", "as_integer", "as_real", "as_text", "as_blob", "as_written"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Function {
@@ -25,13 +26,20 @@ pub enum Function {
     /// The value as a column of some type would have stored it.
     Converted(Conversion),
     ToMixed,
+    /// As `ToMixed`, but of a column that has a twin it takes the twin.
+    AsWritten,
     /// As `ToMixed`, for doubles that may have been written as integers. It fails for whole ones.
     Forgotten,
 }
 
 pub fn functions() -> impl Iterator<Item = ScalarUDF> {
-    let others =
-        [Function::TypeOf, Function::ComparisonKey, Function::ToMixed, Function::Forgotten];
+    let others = [
+        Function::TypeOf,
+        Function::ComparisonKey,
+        Function::ToMixed,
+        Function::AsWritten,
+        Function::Forgotten,
+    ];
     let folded = [Collation::NoCase, Collation::RTrim].map(Function::Folded);
     let converted = [Conversion::ToNumber, Conversion::ToText].map(Function::Converted);
     let picked = StorageClass::ALL.map(Function::As);
@@ -65,6 +73,7 @@ impl Function {
             Self::Converted(Conversion::ToNumber) => "numeric_affinity",
             Self::Converted(Conversion::ToText) => "text_affinity",
             Self::ToMixed => "to_mixed",
+            Self::AsWritten => "as_written",
             Self::Forgotten => "class_forgotten",
         }
     }
@@ -104,7 +113,7 @@ impl Function {
                 }
                 Arc::new(keys.finish())
             }
-            Self::ToMixed => {
+            Self::ToMixed | Self::AsWritten => {
                 let mut mixed = MixedBuilder::default();
                 values.for_each(|value| mixed.push(value));
                 mixed.finish()
@@ -148,9 +157,10 @@ impl ScalarUDFImpl for OfAnyValue {
             Function::As(StorageClass::Text) | Function::TypeOf => DataType::Utf8View,
             Function::As(StorageClass::Blob) => DataType::BinaryView,
             Function::ComparisonKey | Function::Folded(_) => DataType::Binary,
-            Function::Converted(_) | Function::ToMixed | Function::Forgotten => {
-                encoding::data_type()
-            }
+            Function::Converted(_)
+            | Function::ToMixed
+            | Function::AsWritten
+            | Function::Forgotten => encoding::data_type(),
         })
     }
 

@@ -86,6 +86,14 @@ fn rewrite_plan(
              it beside values of another type: CAST it there"
         );
     }
+    if scope.compares_time_as_text.get() {
+        return plan_err!(
+            "this would compare a DATE, DATETIME or TIMESTAMP column as text, and so could miss \
+             rows. It has no declared type here, because it was retyped, or because the snapshot is \
+             from before the update to 0.5.0 was finalized. Cast it, as in c::timestamptz, or write \
+             c::text to compare the text"
+        );
+    }
     if scope.compares_undetermined.get() {
         return plan_err!(
             "{UNDETERMINED} that stands in for a mixed value, and is then compared, sorted or \
@@ -196,6 +204,7 @@ impl Node<'_> {
     /// Each bound may have an affinity of its own.
     fn between(&self, it: &mut Between) -> Result<Expr> {
         if self.are_plain(&[&it.expr, &it.low, &it.high]) {
+            self.0.note_times(&[&it.expr, &it.low, &it.high]);
             self.0.compare(vec![&mut it.expr, &mut it.low, &mut it.high], By::Neither);
             return Ok(Expr::Between(it.clone()));
         }

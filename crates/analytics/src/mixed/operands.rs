@@ -7,6 +7,7 @@ use super::declared::{
 };
 use super::functions::Function;
 use super::{Conversion, is_mixed};
+use crate::declared::DeclaredType;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::*;
@@ -34,6 +35,9 @@ pub struct Operands<'a> {
 impl Operands<'_> {
     pub fn compare(self, operands: Vec<&mut Expr>, by: By) {
         let values: Vec<_> = operands.iter().map(|operand| unkeyed(operand)).collect();
+        if !matches!(by, By::Neither) {
+            self.note_times(&values);
+        }
         let Some(key) = self.key_to_compare(&values) else {
             return operands.into_iter().for_each(|operand| self.without_negative_zero(operand));
         };
@@ -48,6 +52,31 @@ impl Operands<'_> {
         };
         for operand in operands {
             *operand = self.keyed(unkeyed(operand).clone(), conversion, key);
+        }
+    }
+
+    /// Notes if the first value is compared with any other as text, though one of them is a time. The
+    /// same moment has many spellings, which sort apart.
+    pub fn note_times(self, values: &[&Expr]) {
+        let is_text = |it: &Expr| self.type_of(it).is_string() || is_mixed(&self.type_of(it));
+        let is_day = |it: &Expr| match it.as_literal().and_then(|it| it.try_as_str()?) {
+            Some(text) => {
+                text.len() == "2027-01-05".len() && text.parse::<jiff::civil::Date>().is_ok()
+            }
+            None => {
+                self.scope.of(it).time == Some(DeclaredType::Date) && self.type_of(it).is_string()
+            }
+        };
+        let is_no_time =
+            |it: &Expr| self.scope.of(it).is_word || it.as_literal().is_some_and(|it| it.is_null());
+        let is_unsound = |pair: [&Expr; 2]| {
+            pair.iter().any(|it| self.scope.of(it).time.is_some())
+                && pair.into_iter().any(is_text)
+                && !pair.into_iter().any(is_no_time)
+                && !pair.into_iter().all(is_day)
+        };
+        if values.iter().skip(1).any(|other| is_unsound([values[0], other])) {
+            self.scope.compares_time_as_text.set(true);
         }
     }
 

@@ -1,4 +1,5 @@
-//! Lets `typeof` tell an integer from a real in a column that reads as doubles.
+//! Lets `typeof` tell an integer from a real in a column that reads as doubles, and gives the like
+//! functions what was written in a column that reads as its declared type.
 //!
 //! Such a column has a hidden twin that holds its values as written. `SELECT *` must not show the
 //! twin, so SQL is planned without it. Afterwards it is carried up the plan wherever its column
@@ -10,6 +11,7 @@ use super::declared::{PASSING, implicitly_cast};
 use super::functions::Function;
 use crate::optimizer::check_growth;
 use crate::rewrite;
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::datasource::cte_worktable::CteWorkTable;
@@ -110,7 +112,7 @@ fn carry(plan: LogicalPlan, with_twins: WithTwins, tokens: usize) -> Result<Logi
 fn forgetting(plan: LogicalPlan, is_forgotten: impl Fn(usize) -> bool) -> Result<LogicalPlan> {
     let mut columns = rewrite::columns_of(&plan);
     for (place, column) in plan.schema().columns().into_iter().enumerate() {
-        if plan.schema().field(place).data_type().is_floating() && is_forgotten(place) {
+        if hides_integers(plan.schema().field(place).data_type()) && is_forgotten(place) {
             let forgotten = Function::Forgotten.call(column.clone().into());
             columns.push(forgotten.alias_qualified(column.relation, twin_name(&column.name)));
         }
@@ -182,10 +184,11 @@ fn twin(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
         | Expr::ScalarFunction(_)
         | Expr::AggregateFunction(_)
         | Expr::WindowFunction(_)
-            if expr.get_type(schema).is_ok_and(|it| it.is_floating()) =>
+            if expr.get_type(schema).is_ok_and(|it| may_be_converted(expr, &it)) =>
         {
             if matches!(expr, Expr::ScalarFunction(call) if call.name() == "array_element") {
-                return Some(Function::Forgotten.call(expr.clone()));
+                let may_be_integer = expr.get_type(schema).is_ok_and(|it| hides_integers(&it));
+                return may_be_integer.then(|| Function::Forgotten.call(expr.clone()));
             }
             let mut copy = expr.clone();
             let passed = passed_on(&mut copy);
@@ -201,6 +204,21 @@ fn twin(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
         }
         _ => None,
     }
+}
+
+fn hides_integers(of: &DataType) -> bool {
+    of.is_floating() || of.is_decimal()
+}
+
+/// Whether an expression of this type picks the same operand from among the written values.
+fn may_be_converted(expr: &Expr, of: &DataType) -> bool {
+    let compares = match expr {
+        Expr::ScalarFunction(call) => call.name() != "coalesce",
+        Expr::AggregateFunction(call) => ["min", "max", "any_value"].contains(&call.func.name()),
+        Expr::WindowFunction(call) => ["min", "max"].contains(&call.fun.name()),
+        _ => false,
+    };
+    hides_integers(of) || (!compares && (of.is_temporal() || of.is_integer()))
 }
 
 /// The operands of which an expression gives one, untouched.

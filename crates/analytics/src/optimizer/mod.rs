@@ -30,7 +30,7 @@ pub use distinctness::Distinctness;
 pub use forget::Forget;
 pub use grouping::resolve_grouping;
 pub use growth::check_growth;
-pub use held::{held, released};
+pub use held::{held, is_held, released};
 pub use in_parts::InParts;
 pub use interrupt::{check_wanted, interruptibly, while_wanted};
 pub use lists::{function, guard_lists};

@@ -1,16 +1,19 @@
 //! DataFusion's pushing down of projections, kept from computing part of a `CASE` for every row.
 //!
-//! It moves each one-sided part of a nested loop's condition beneath the join, guarded or not.
+//! It moves each one-sided part of a nested loop's condition beneath the join, guarded or not. It
+//! also moves a projection beneath a filter, where its checks would meet rows that are left out.
 
+use crate::declared::is_check;
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::CaseExpr;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::joins::NestedLoopJoinExec;
-use datafusion::physical_plan::projection::remove_unnecessary_projections;
+use datafusion::physical_plan::projection::{ProjectionExec, remove_unnecessary_projections};
 use std::sync::Arc;
 
 type Plan = Arc<dyn ExecutionPlan>;
@@ -28,8 +31,12 @@ impl PhysicalOptimizerRule for Projecting {
             let filter = node.downcast_ref::<NestedLoopJoinExec>().and_then(|it| it.filter());
             filter.map_or(Ok(false), |it| it.expression().exists(|it| Ok(it.is::<CaseExpr>())))
         };
-        match plan.exists(has_case)? {
-            true => plan.transform_down(remove_unnecessary_projections).data(),
+        let push_down = |node: Plan| match checks_misfits(&node)? {
+            true => Ok(Transformed::no(node)),
+            false => remove_unnecessary_projections(node),
+        };
+        match plan.exists(has_case)? || plan.exists(checks_misfits)? {
+            true => plan.transform_down(push_down).data(),
             false => self.0.optimize(plan, config),
         }
     }
@@ -37,4 +44,16 @@ impl PhysicalOptimizerRule for Projecting {
     fn schema_check(&self) -> bool {
         true
     }
+}
+
+/// Whether it is a projection that does so, or one that would be merged with such a projection.
+fn checks_misfits(node: &Plan) -> Result<bool> {
+    let Some(projection) = node.downcast_ref::<ProjectionExec>() else { return Ok(false) };
+    for item in projection.expr() {
+        let checks = |it: &ScalarFunctionExpr| is_check(it.name());
+        if item.expr.exists(|it| Ok(it.downcast_ref().is_some_and(checks)))? {
+            return Ok(true);
+        }
+    }
+    checks_misfits(projection.input())
 }

@@ -2,7 +2,7 @@
 //!
 //! Their session knows the columns of the app's tables, and has no way to their rows.
 
-use super::amended::Amended;
+use super::amended::{Amended, numeric_sizes};
 use super::functions;
 use super::information::information_schema;
 use super::listing::Relation;
@@ -29,7 +29,7 @@ static FIXED_TABLES: LazyLock<Arc<PgCatalogStaticTables>> =
     LazyLock::new(|| PgCatalogStaticTables::try_new().expect("they are built in").into());
 
 /// One connection's `pg_catalog`. Tools keep an object's OID from one query to the next.
-pub struct PgCatalog(SessionState);
+pub struct PgCatalog(SessionState, Arc<Mutex<Vec<serde_json::Value>>>);
 
 impl PgCatalog {
     pub fn new(
@@ -48,11 +48,14 @@ impl PgCatalog {
         let library =
             PgCatalogSchemaProvider::try_new(catalogs, FIXED_TABLES.clone(), EmptyContextProvider);
         let library = Arc::new(library.map_err(for_user)?);
-        catalog.register_schema("pg_catalog", Arc::new(Amended(library))).map_err(for_user)?;
+        let sizes = Arc::<Mutex<_>>::default();
+        catalog
+            .register_schema("pg_catalog", Arc::new(Amended { library, sizes: sizes.clone() }))
+            .map_err(for_user)?;
         functions::of_connection(settings).into_iter().for_each(|it| context.register_udf(it));
         let format_type = context.udf("format_type").map_err(for_user)?;
         context.register_udf(functions::FormatType(format_type).into());
-        Ok(Self(context.state()))
+        Ok(Self(context.state(), sizes))
     }
 
     pub async fn planner(
@@ -63,6 +66,7 @@ impl PgCatalog {
     ) -> Result<Planner> {
         let catalog = self.0.catalog_list().catalog(app.name()).expect("it was registered in new");
         describe(app.name(), relations, &*catalog).map_err(for_user)?;
+        *self.1.lock() = numeric_sizes(relations);
         let context = SessionContext::new_with_state(self.0.clone());
         let sql = statement.ast.to_string().to_ascii_lowercase();
         functions::add_lookups(&context, &sql).await.map_err(for_user)?;

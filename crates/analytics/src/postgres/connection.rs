@@ -46,7 +46,7 @@ pub struct Connection {
     pub settings: Arc<Mutex<Settings>>,
     pub statements: Mutex<Statements>,
     pub cursors: Mutex<Cursors>,
-    pub described: Arc<Mutex<Described>>,
+    pub described: Mutex<Described>,
     pub generations: duckdb::Met,
     pub signs: Mutex<duckdb::Signs>,
     /// What the catalogs last told it.
@@ -178,10 +178,9 @@ impl Connection {
                 match described {
                     _ if copy.is_duckdbs && planned.only_table(ast).is_some() => {}
                     Some(told) => {
+                        // It may be running a prepared query, which goes by any earlier description.
                         if copy.is_duckdbs {
-                            let login = self.login().map_err(failure)?;
-                            let all = &self.server.described;
-                            all.check(login, &self.described, ast).map_err(failure)?;
+                            self.check_results(&planned, &query, parameters).await?;
                         }
                         planned.copy_as(told)?;
                     }
@@ -305,19 +304,25 @@ impl Connection {
         let caller = self.server.authority.verify(login.token.as_deref())?;
         let moment = self.settings.lock().moment();
         let met = &self.generations;
+        let scanner = duckdb::Scanner {
+            caller: &caller,
+            met,
+            has_moment: moment.is_some() || self.is_in_transaction(),
+        };
         let app = AppAt::resolve(engine.reader(), &login.app, moment).await?;
         let without_erased = self.settings.lock().is_without_erased() || caller.is_without_erased();
         let app = app.without_erased(without_erased);
         self.settings.lock().pin(moment, &app.view);
         match statement.for_catalog(&app)? {
             Some(mut statement) => {
-                let relations = match duckdb::list(engine, &app, &mut statement.ast, met).await? {
-                    Some(relations) => relations,
-                    None if listing::tells_types(&statement.ast) => {
-                        self.list(&app, &caller).await?
-                    }
-                    None => app.relations().map(|it| Relation::of(&app, it)).collect(),
-                };
+                let relations =
+                    match duckdb::list(engine, &app, &mut statement.ast, scanner).await? {
+                        Some(relations) => relations,
+                        None if listing::tells_types(&statement.ast) => {
+                            self.list(&app, &caller).await?
+                        }
+                        None => app.relations().map(|it| Relation::of(&app, it)).collect(),
+                    };
                 let catalog = self.catalog.get_or_init(|| {
                     PgCatalog::new(engine.session(), &login.app, self.settings.clone())
                 });
@@ -336,14 +341,15 @@ impl Connection {
                     Purpose::Simple
                         if met.has_listed() && duckdb::is_text_scan(&app, &exact.ast) =>
                     {
-                        duckdb::adapt_scan(engine, app, &mut exact, met, Protocol::Text).await?
+                        duckdb::adapt_scan(engine, app, &mut exact, scanner, Protocol::Text).await?
                     }
                     Purpose::Query | Purpose::Simple => {
                         duckdb::adapt_text_scan(engine, app, &mut exact).await?
                     }
                     Purpose::Parameters(room) => app.typed(Typing::Roomy(room)),
                     Purpose::DuckDb => {
-                        duckdb::adapt_scan(engine, app, &mut exact, met, Protocol::Binary).await?
+                        duckdb::adapt_scan(engine, app, &mut exact, scanner, Protocol::Binary)
+                            .await?
                     }
                 };
                 let app = engine.with_computed_types(app, &exact.words).await?;
@@ -539,6 +545,10 @@ impl Connection {
             UNLISTEN { .. } => "UNLISTEN",
             _ => self.settings.lock().command(command).map_err(failure)?,
         })
+    }
+
+    fn is_in_transaction(&self) -> bool {
+        self.settings.lock().transaction.status != TransactionStatus::Idle
     }
 
     fn login(&self) -> Result<&Login> {

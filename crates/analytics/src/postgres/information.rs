@@ -2,6 +2,7 @@
 //! know. The lake has no constraints, and no SQL of its own for a view, so those tables are empty.
 
 use super::listing::{Relation, UNKNOWN};
+use crate::declared::DeclaredType;
 use crate::sql::{HISTORY_SCHEMA, LIVE_SCHEMA};
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
@@ -60,6 +61,9 @@ fn describe(mut row: Value, position: i32, field: &Field) -> Value {
         DataType::Int64 => ("bigint", "int8"),
         DataType::Float64 => ("double precision", "float8"),
         DataType::BinaryView => ("bytea", "bytea"),
+        DataType::Date32 => ("date", "date"),
+        DataType::Decimal128(..) => ("numeric", "numeric"),
+        DataType::Timestamp(_, None) => ("timestamp without time zone", "timestamp"),
         DataType::Timestamp(..) => ("timestamp with time zone", "timestamptz"),
         other if *other == UNKNOWN => ("unknown", "unknown"),
         _ => ("text", "text"),
@@ -68,6 +72,10 @@ fn describe(mut row: Value, position: i32, field: &Field) -> Value {
     row["ordinal_position"] = json!(position);
     row["is_nullable"] = json!(if field.is_nullable() { "YES" } else { "NO" });
     (row["data_type"], row["udt_name"]) = (json!(name), json!(short_name));
+    if let Some(DeclaredType::Numeric { precision, scale }) = DeclaredType::noted_in(field) {
+        (row["numeric_precision"], row["numeric_scale"]) = (json!(precision), json!(scale));
+        row["numeric_precision_radix"] = json!(10);
+    }
     row["udt_schema"] = json!("pg_catalog");
     (row["is_identity"], row["is_generated"]) = (json!("NO"), json!("NEVER"));
     row

@@ -68,7 +68,6 @@ struct Server {
     cancels: Arc<ConnectionManager>,
     lister: listing::Lister,
     results: results::Results,
-    described: told::AllDescribed,
 }
 
 /// Serves clients until the process ends, on the engine's threads.
@@ -81,16 +80,8 @@ pub fn serve(
 ) {
     let threads = engine.threads().clone();
     let (needs_tls, (cancels, lister, results)) = (tls.is_some(), Default::default());
-    let server = Arc::new(Server {
-        engine,
-        authority,
-        needs_tls,
-        queries,
-        cancels,
-        lister,
-        results,
-        described: told::AllDescribed::default(),
-    });
+    let server =
+        Arc::new(Server { engine, authority, needs_tls, queries, cancels, lister, results });
     // Idle sessions stay for ever, so they leave a third of the files to HTTP, which edges use too.
     let limit = CONNECTIONS.min(client_files::limit() * 2 / 3 / FILES_PER_SESSION as usize);
     let refused = REFUSALS.min(limit.div_ceil(16));

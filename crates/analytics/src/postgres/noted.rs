@@ -35,8 +35,7 @@ pub async fn note(
     caller: &Grant,
     relations: &[Relation],
 ) -> Result<Catalogued> {
-    let typed =
-        |it: &FieldRef| Some((it.name().to_ascii_lowercase(), Listed::sent_as(it.data_type())?));
+    let typed = |it: &FieldRef| Some((it.name().to_ascii_lowercase(), Listed::sent_as(it)?));
     let types = |it: &Relation| (it.path(), it.columns.fields().iter().filter_map(typed).collect());
     let told = Catalogued(relations.iter().map(types).collect());
     let replace = |known: &mut Catalogued| known.clone_from(&told);
@@ -65,7 +64,7 @@ impl Catalogued {
             for field in rest.by_ref().take(if is_star(&item) { in_stars / stars } else { 1 }) {
                 let source = if is_star(&item) { Some(&**field.name()) } else { column_in(item) };
                 let told = source.and_then(|it| told.get(&it.to_ascii_lowercase()));
-                if told.is_some_and(|it| Some(*it) != Listed::sent_as(field.data_type())) {
+                if told.is_some_and(|it| !it.reads(field.data_type())) {
                     return Err(Code::BadRequest.error(format!(
                         "the column {} has changed its type since this client read the catalogs, \
                          and a binary COPY names no types: read them again, or first run the query \

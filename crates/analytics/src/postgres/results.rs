@@ -111,7 +111,7 @@ impl Sight {
         let seen = |table: &Relation| {
             let columns = table.columns.fields().iter().map(|field| {
                 let name = field.name().to_ascii_lowercase();
-                let of = Listed::sent_as(field.data_type()).filter(|_| is_seen(&name));
+                let of = Listed::sent_as(field).filter(|_| is_seen(&name));
                 (name, of)
             });
             (table.path(), Seen(columns.collect()))
@@ -186,8 +186,8 @@ pub fn check_types(then: &Columns, now: &Columns) -> Result<()> {
 fn refusal(what: &str) -> Error {
     Code::BadRequest.error(format!(
         "{what} since this token was told of it, and a binary COPY names no types: cast the \
-         column, use a new token, or first read the catalogs or run the query with LIMIT 0 on this \
-         connection"
+         column, or use a new token. Any client but DuckDB may instead first read the catalogs, or run \
+         the query with LIMIT 0, on this connection"
     ))
 }
 

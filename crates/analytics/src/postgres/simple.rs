@@ -44,10 +44,6 @@ impl Connection {
             return wire.feed(Message::EmptyQueryResponse(EmptyQueryResponse::new())).await;
         }
         self.signs.lock().note(sql);
-        self.described.lock().has_attached |= super::duckdb::is_its_attach(sql);
-        if super::duckdb::is_its_begin(sql) {
-            self.described.lock().begin();
-        }
         for statement in statements {
             let ready = self
                 .prepare_for(&statement, ParamValues::List(Vec::new()), Purpose::Simple)

@@ -60,8 +60,7 @@ impl StartupHandler for Connection {
         let (cancel, _registered) = self.server.cancels.register(pid, secret);
         *self.signs.lock() = duckdb::Signs::of_greeting(client.metadata());
         let is_jdbc = jdbc::is_its_greeting(client.metadata());
-        let login = self.login.get_or_init(|| Login { app, token, is_jdbc, cancel, _registered });
-        self.server.described.add(login, &self.described);
+        self.login.get_or_init(|| Login { app, token, is_jdbc, cancel, _registered });
 
         let mut parameters = DefaultServerParameterProvider::default();
         parameters.server_version = settings::SERVER_VERSION.into();

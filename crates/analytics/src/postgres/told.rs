@@ -1,9 +1,8 @@
-//! A client is sent the columns that it was told of, though their types follow their values.
+//! A client is sent the columns that it was told of, though a release or a value may change their types.
 //!
 //! A binary `COPY` names no types. Its client has had the query described or has run it, or else
 //! goes by the catalogs.
 
-use super::connection::Login;
 use super::reading::ClientStatement;
 use super::{error_info, failure, names, numerics, rows};
 use crate::errors::for_user;
@@ -12,21 +11,17 @@ use crate::tables::{Kind, Listed};
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, TableFactor};
-use parking_lot::Mutex;
 use pgwire::api::Type;
 use pgwire::api::portal::Format;
 use pgwire::api::results::FieldInfo;
 use pgwire::error::{PgWireError, PgWireResult};
 use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::{Arc, Weak};
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Result};
 
 /// A client may ask a few other things between describing a query and copying it.
 const REMEMBERED_QUERIES: usize = 8;
-/// DuckDB keeps a prepared query's types for good, so a [`Trail`] is kept for many more.
-const REMEMBERED_TRAILS: usize = 1024;
 
 /// The names and types of a result's columns.
 pub type Columns = Vec<(String, Type)>;
@@ -149,54 +144,14 @@ impl Query {
 
 /// The queries that a connection has last described, newest first.
 #[derive(Default)]
-pub struct Described {
-    last: VecDeque<(u64, Columns)>,
-    trails: VecDeque<Trail>,
-    /// Whether it is known to be the first connection of its DuckDB.
-    pub has_attached: bool,
-}
-
-/// What has become of all the descriptions of one query.
-#[derive(Clone, Copy, Default)]
-struct Trail {
-    query: u64,
-    first_columns: u64,
-    has_changed: bool,
-    /// Whether the transaction that copied its last description is over.
-    is_spent: bool,
-    is_copied: bool,
-}
+pub struct Described(VecDeque<(u64, Columns)>);
 
 impl Described {
     pub fn note(&mut self, statement: &ast::Statement, columns: Columns) {
         if let ast::Statement::Query(query) = statement {
-            let (query, first_columns) = (fingerprint(query), digest(&columns));
-            let place = self.trails.iter().position(|it| it.query == query);
-            let known = place.and_then(|it| self.trails.remove(it));
-            let mut trail = known.unwrap_or(Trail { query, first_columns, ..Trail::default() });
-            trail.has_changed |= trail.first_columns != first_columns;
-            (trail.is_spent, trail.is_copied) = (false, false);
-            self.trails.truncate(REMEMBERED_TRAILS - 1);
-            self.trails.push_front(trail);
-            self.last.truncate(REMEMBERED_QUERIES - 1);
-            self.last.push_front((query, columns));
+            self.0.truncate(REMEMBERED_QUERIES - 1);
+            self.0.push_front((fingerprint(query), columns));
         }
-    }
-
-    /// A statement of DuckDB may copy a query many times for one description, as a recursion does.
-    pub fn begin(&mut self) {
-        self.trails.iter_mut().for_each(|it| it.is_spent = it.is_copied);
-    }
-
-    /// Notes a copy, and gives its trail if its transaction has no description of it.
-    fn copy_of_prepared(&mut self, statement: &ast::Statement) -> Option<Trail> {
-        let (_, TableFactor::Derived { subquery, .. }) = only_source(statement)? else {
-            return None;
-        };
-        let query = fingerprint(subquery);
-        let trail = self.trails.iter_mut().find(|it| it.query == query)?;
-        trail.is_copied = true;
-        trail.is_spent.then_some(*trail)
     }
 
     /// DuckDB's `postgres_query` describes a query, and copies some columns of it as a subquery.
@@ -204,7 +159,7 @@ impl Described {
         let ast::Statement::Query(query) = statement else { return None };
         let find = |query| {
             let sought = fingerprint(query);
-            self.last.iter().find(|it| it.0 == sought).map(|it| &it.1)
+            self.0.iter().find(|it| it.0 == sought).map(|it| &it.1)
         };
         if let Some(columns) = find(query) {
             return Some(columns.clone());
@@ -222,56 +177,10 @@ impl Described {
     }
 }
 
-/// What each open connection of this node has described, by a digest of its app and token.
-#[derive(Default)]
-pub struct AllDescribed(Mutex<Vec<(u64, Weak<Mutex<Described>>)>>);
-
-impl AllDescribed {
-    pub fn add(&self, login: &Login, described: &Arc<Mutex<Described>>) {
-        let mut all = self.0.lock();
-        all.retain(|it| it.1.strong_count() > 0);
-        all.push((client_of(login), Arc::downgrade(described)));
-    }
-
-    /// A `postgres_query` with no description in its transaction was prepared, and may go by any earlier
-    /// one on any of its DuckDB's connections.
-    pub fn check(
-        &self,
-        login: &Login,
-        own: &Mutex<Described>,
-        copy: &ast::Statement,
-    ) -> Result<()> {
-        let Some(trail) = own.lock().copy_of_prepared(copy) else { return Ok(()) };
-        let differs = |it: &Trail| {
-            it.query == trail.query && (it.has_changed || it.first_columns != trail.first_columns)
-        };
-        let (all, client) = (self.0.lock(), client_of(login));
-        let of_token = all.iter().filter(|it| it.0 == client).filter_map(|it| it.1.upgrade());
-        // Those that are older than a DuckDB's first connection are another client's.
-        let is_first = own.lock().has_attached;
-        let mut its = of_token.skip_while(|it| is_first && !std::ptr::eq(&**it, own));
-        if its.any(|it| it.lock().trails.iter().any(differs)) {
-            return Err(Code::BadRequest.error(
-                "this query's columns may have changed their types since DuckDB prepared it: run it \
-                 unprepared, or attach the database again and prepare it anew",
-            ));
-        }
-        Ok(())
-    }
-}
-
-fn client_of(login: &Login) -> u64 {
-    digest(&(&login.app, &login.token))
-}
-
 /// Clients add a `LIMIT` to find a query's types.
 fn fingerprint(query: &ast::Query) -> u64 {
-    digest(&ast::Query { limit_clause: None, ..query.clone() }.to_string())
-}
-
-fn digest(value: &impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
-    value.hash(&mut hasher);
+    ast::Query { limit_clause: None, ..query.clone() }.to_string().hash(&mut hasher);
     hasher.finish()
 }
 

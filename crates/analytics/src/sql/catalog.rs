@@ -2,15 +2,18 @@
 
 use super::statement::Words;
 use crate::computed::{AppView, describe_views, virtual_columns};
+use crate::declared::{self, Declarations};
 use crate::tables::{
-    Column, Erased, Kind, LakeTable, Reader, Typing, columns_of, deleted_databases, every_shred,
+    Column, Erased, Kind, LakeTable, Reader, Source, Typing, columns_of, deleted_databases,
+    every_shred,
 };
-use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
 use datafusion::catalog::{CatalogProvider, MemorySchemaProvider, SchemaProvider, TableProvider};
 use std::sync::Arc;
 use tidewater_lake::{App, View};
 use tidewater_model::schema::{self, Table};
 use tidewater_model::{Code, Moment, Result, check_name};
+use tidewater_schema::published_under;
 
 pub const LIVE_SCHEMA: &str = "public";
 pub const HISTORY_SCHEMA: &str = "history";
@@ -21,6 +24,7 @@ pub struct AppAt {
     pub view: View,
     pub app: Arc<App>,
     pub views: Arc<[AppView]>,
+    pub declarations: Arc<Declarations>,
     typing: Typing,
     pub erased: Erased,
 }
@@ -58,16 +62,35 @@ impl AppAt {
                 view.time
             ))
         })?;
-        Ok(Self::of(reader, view, app))
+        Self::of(reader, view, app, reader.lake.has_declared_types(view.cut.snapshot).await?)
     }
 
-    fn of(reader: &Reader, view: View, app: App) -> Self {
+    fn of(reader: &Reader, view: View, app: App, is_finalized: bool) -> Result<Self> {
         let version = &app.version;
         let describe = || describe_views(&version.schema).into();
         let views =
             reader.views.get_with((version.app, version.version, version.published_at), describe);
         let erased = Erased { to: reader.lake.erased_to(), are_left_out: false };
-        Self { reader: reader.clone(), view, app: app.into(), views, typing: Typing::Held, erased }
+        let published = [Some(version), app.staged.as_ref()].map(|it| it.map(|it| it.published_at));
+        let key = (is_finalized, version.app, version.version, published);
+        let declarations = reader.declarations.try_get_with(key, || {
+            // A new cluster may publish its first apps a moment before its lake is finalized.
+            let is_new = || published_under(version).is_ok_and(|it| it >= declared::FIRST_VERSION);
+            match is_finalized || is_new() {
+                true => Declarations::of(&app, &views).map(Arc::new),
+                false => Ok(Arc::default()),
+            }
+        });
+        let (declarations, typing) = (declarations.map_err(Arc::unwrap_or_clone)?, Typing::Held);
+        Ok(Self {
+            reader: reader.clone(),
+            view,
+            app: app.into(),
+            views,
+            declarations,
+            typing,
+            erased,
+        })
     }
 
     pub fn typed(self, typing: Typing) -> Self {
@@ -93,8 +116,7 @@ impl AppAt {
         live.chain(views.map(|view| (LIVE_SCHEMA, Kind::View, view))).chain(history)
     }
 
-    fn provider(&self, table: &Table, kind: Kind, mut columns: Vec<Column>) -> LakeTable {
-        columns.iter_mut().for_each(|column| self.typing.apply(table, kind, column));
+    fn provider(&self, table: &Table, kind: Kind, columns: Vec<Column>) -> LakeTable {
         LakeTable::new(
             self.reader.clone(),
             (self.view, self.erased),
@@ -107,15 +129,27 @@ impl AppAt {
 
     /// The columns of `SELECT *`.
     pub fn columns(&self, table: &Table, kind: Kind) -> SchemaRef {
-        self.provider(table, kind, columns_of(&self.app, table, kind, |_| false)).schema()
+        let mut columns = columns_of(self, table, kind, |_| false);
+        columns.iter_mut().for_each(|column| self.typing.apply(table, kind, column));
+        let schema = self.provider(table, kind, columns.clone()).schema();
+        let noted = |(field, column): (&FieldRef, Column)| match column.source {
+            Source::Declared(reading) => reading.declaration.of.noted_on(Field::clone(field)),
+            _ => Field::clone(field),
+        };
+        Schema::new(Vec::from_iter(schema.fields().iter().zip(columns).map(noted))).into()
     }
 
-    /// The live tables and views with computed columns, and those columns.
+    /// The live tables and views with computed columns whose types follow their values, and those columns.
     fn computed(&self) -> Vec<(Kind, &Table, Vec<&schema::Column>)> {
-        let all = self.relations().map(|(_, kind, table)| match kind {
-            Kind::Live => (kind, table, virtual_columns(table).collect()),
-            Kind::View => (kind, table, table.columns.iter().collect()),
-            Kind::History => (kind, table, Vec::new()),
+        let all = self.relations().map(|(_, kind, table)| {
+            let mut columns = match kind {
+                Kind::Live => virtual_columns(table).collect(),
+                Kind::View => table.columns.iter().collect(),
+                Kind::History => Vec::new(),
+            };
+            columns
+                .retain(|it| self.declarations.get(table.id, it.id).is_none_or(|it| it.is_retyped));
+            (kind, table, columns)
         });
         all.filter(|(.., columns)| !columns.is_empty()).collect()
     }
@@ -159,8 +193,11 @@ impl AppAt {
         for schema_name in [LIVE_SCHEMA, HISTORY_SCHEMA] {
             let schema = MemorySchemaProvider::new();
             for (_, kind, table) in self.relations().filter(|it| it.0 == schema_name) {
-                let mut columns = columns_of(&self.app, table, kind, named);
-                columns.iter_mut().for_each(|column| column.name.make_ascii_lowercase());
+                let mut columns = columns_of(self, table, kind, named);
+                for column in &mut columns {
+                    column.name.make_ascii_lowercase();
+                    self.typing.apply(table, kind, column);
+                }
                 let provider = self.provider(table, kind, columns);
                 schema.register_table(table.name.to_ascii_lowercase(), Arc::new(provider))?;
             }

@@ -7,7 +7,7 @@ use crate::errors::{for_user, from_lake};
 use crate::memory::claim_for_sql;
 use crate::tables::{Kind, LakeTable, Source, columns_of};
 use crate::walk;
-use crate::{mixed, optimizer, repeatable, subqueries};
+use crate::{declared, mixed, optimizer, repeatable, subqueries};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::catalog::*;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -49,7 +49,8 @@ pub struct Planned {
     pub session: SessionState,
     pub plan: LogicalPlan,
     pub view: View,
-    /// The result's columns, spelled as the query or the table spells them.
+    /// The result's columns, spelled as the query or the table spells them. Any further columns of the
+    /// plan are their [twins](declared::refuse_misfits).
     pub schema: SchemaRef,
     /// The result is the physical plan, a line to a row.
     pub explain: bool,
@@ -242,8 +243,14 @@ impl Planner {
         bind_offsets(&mut query, parameters.as_ref())?;
         let ControlFlow::Continue(()) = walk::visit_mut(&mut query, &mut optimizer::HiddenKey);
         let session = match self.uses.clone() {
-            Some(uses) => Binder { uses, parameters, carried_roles, tags_parts }
-                .added_to(self.session.clone()),
+            Some(uses) => Binder {
+                uses,
+                parameters,
+                carried_roles,
+                tags_parts,
+                has_declared_types: self.app.declarations.apply(),
+            }
+            .added_to(self.session.clone()),
             None => self.session.clone(),
         };
         let plan = dialect::plan_statement(session, query, self.uses.is_some()).await;
@@ -273,9 +280,10 @@ impl Planner {
         if has_spellings {
             plan = mixed::without_spellings(checked(plan)?)?;
         }
-        if mixed::CLASS_FUNCTIONS.iter().any(|name| self.statement.words.contains(name)) {
+        let asks = |name: &&str| self.statement.words.contains(name);
+        if mixed::CLASS_FUNCTIONS.iter().chain(&["try_cast"]).any(asks) {
             let with_twins = |scan: &TableScan| {
-                Some(provider_as_source(Arc::new(LakeTable::of(scan)?.with_twins()?)))
+                Some(provider_as_source(Arc::new(LakeTable::of(scan)?.with_written_twins()?)))
             };
             plan = mixed::recover_classes(checked(plan)?, &with_twins, tokens)?;
         }
@@ -284,6 +292,12 @@ impl Planner {
             plan = repeatable::inherit_order(plan, self.parallel)?;
         }
         let mut plan = checked(subqueries::as_joins(plan)?)?;
+        let with_twins = |scan: &TableScan| {
+            Some(provider_as_source(Arc::new(LakeTable::of(scan)?.with_misfit_twins()?)))
+        };
+        if let Some(guarded) = declared::guard_misfits(&plan, &with_twins)? {
+            plan = repeatable::guard_filtered(guarded)?;
+        }
         if lists_live_rows(&plan) {
             plan = in_stored_order(plan)?;
         } else if self.parallel && !matches!(plan, LogicalPlan::DescribeTable(_)) {
@@ -348,7 +362,7 @@ impl Planner {
         }
         let columns = self
             .named_tables()
-            .flat_map(|table| columns_of(&self.app.app, table, Kind::Live, |_| false).into_iter());
+            .flat_map(|table| columns_of(&self.app, table, Kind::Live, |_| false).into_iter());
         let mixed = columns.filter(|column| matches!(column.source, Source::Mixed(_)));
         let names: Vec<_> = mixed.map(|column| column.name).filter(|n| self.is_named(n)).collect();
         if names.is_empty() || error.code != Code::BadRequest {

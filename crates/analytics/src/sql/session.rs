@@ -52,6 +52,7 @@ pub fn with_functions(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     let scalars = scalars
         .into_iter()
         .chain(mixed::functions())
+        .chain(crate::declared::functions())
         .chain(dialect::functions())
         .chain([subqueries::function(), optimizer::function()]);
     builder.scalar_functions().get_or_insert_default().extend(scalars.map(Arc::new));

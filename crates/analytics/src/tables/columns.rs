@@ -4,7 +4,9 @@ use super::Kind;
 use super::listed::{Listed, likely_class};
 use super::written::{Written, stored};
 use crate::computed;
+use crate::declared::{DeclaredColumn, Reading, finalized};
 use crate::mixed::{self, MixedBuilder};
+use crate::sql::AppAt;
 use datafusion::arrow::array::*;
 use datafusion::arrow::compute::{cast, is_not_null, kernels::zip::zip, take};
 use datafusion::arrow::datatypes::{DataType, Field};
@@ -13,21 +15,25 @@ use serde::{Deserialize, Serialize};
 use std::sync::LazyLock;
 use tidewater_lake::layout::{Envelope, Shred};
 use tidewater_lake::{App, DELETED_DATABASES};
-use tidewater_model::StorageClass;
 use tidewater_model::record::Cause;
 use tidewater_model::schema::{self, Generated, Table};
+use tidewater_model::updates::Since;
+use tidewater_model::{ColumnId, StorageClass};
 use tidewater_schema::sql::affinity::Affinity;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
     pub name: String,
     pub source: Source,
+    /// `None` if it has no declared type at this snapshot. Only planning needs it.
+    #[serde(skip)]
+    pub declared: Option<DeclaredColumn>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Source {
     Envelope(Envelope),
-    /// It has held one storage class, or none.
+    /// It has held one storage class, or none, and that is its type.
     Typed(Shred),
     /// It has held integers and reals, and a double holds each of them exactly.
     Widened([Shred; 2]),
@@ -39,12 +45,14 @@ pub enum Source {
         shreds: Vec<Shred>,
         to: Listed,
     },
+    /// Its values are converted to its declared type, and some may not fit.
+    Declared(Since<4, Reading>),
 }
 
 /// The table's own columns, then Tidewater's. `_db_id`, `_rowid`, `_seq` and `_cause` are there only if
 /// `named` says that the query names them.
 pub fn columns_of(
-    app: &App,
+    app: &AppAt,
     table: &Table,
     kind: Kind,
     named: impl Fn(&str) -> bool,
@@ -70,20 +78,24 @@ pub fn columns_of(
     };
     let envelope = Vec::from_iter(envelope.into_iter().filter(|it| !is_taken(it.0)));
     let is_reserved = |name: &str| envelope.iter().any(|ours| ours.0.eq_ignore_ascii_case(name));
-    let own = table.columns.iter().map(|column| Column {
-        name: match is_reserved(&column.name) {
+    let own = table.columns.iter().map(|column| {
+        let declared = app.declarations.get(table.id, column.id);
+        let is_computed = kind == Kind::View || column.generated == Some(Generated::Virtual);
+        let source = match declared.filter(|it| !it.is_retyped) {
+            Some(it) if is_computed => converted(it, every_shred(column).collect()),
+            Some(it) => by_declaration(&app.app, table, column, it),
+            // Finding out what it has held would take computing all of history.
+            None if history && is_computed => Source::Mixed(every_shred(column).collect()),
+            None => by_values(&app.app, table, column),
+        };
+        let name = match is_reserved(&column.name) {
             true => free_name(table, column),
             false => column.name.clone(),
-        },
-        source: match history && column.generated == Some(Generated::Virtual) {
-            // Finding out what it has held would take computing all of history.
-            true => Source::Mixed(every_shred(column).collect()),
-            false => source_of(app, table, column),
-        },
+        };
+        Column { name, source, declared }
     });
     let ours = envelope.iter().filter(|(.., shown)| *shown);
-    let ours =
-        ours.map(|(name, of, _)| Column { name: (*name).into(), source: Source::Envelope(*of) });
+    let ours = ours.map(|(name, of, _)| Column::new(*name, Source::Envelope(*of)));
     own.chain(ours).collect()
 }
 
@@ -114,9 +126,32 @@ pub fn every_shred(column: &schema::Column) -> impl Iterator<Item = Shred> {
     StorageClass::ALL.into_iter().map(|class| Shred { column: column.id, class })
 }
 
-fn source_of(app: &App, table: &Table, column: &schema::Column) -> Source {
+/// The storage classes that a column has held.
+pub fn held_shreds(app: &App, table: &Table, column: ColumnId) -> Vec<Shred> {
     let held = app.shreds.get(&table.id).into_iter().flatten();
-    let held: Vec<Shred> = held.filter(|shred| shred.column == column.id).copied().collect();
+    held.filter(|shred| shred.column == column).copied().collect()
+}
+
+fn converted(to: DeclaredColumn, shreds: Vec<Shred>) -> Source {
+    Source::Declared(finalized(Reading { declaration: to.declaration, shreds, naming: None }))
+}
+
+/// What the column has held decides only how it is read, and never its type.
+fn by_declaration(app: &App, table: &Table, column: &schema::Column, to: DeclaredColumn) -> Source {
+    let (mut held, own) = (held_shreds(app, table, column.id), to.declaration.of.own_class());
+    if held.is_empty() {
+        held.push(Shred { column: column.id, class: own.unwrap_or(StorageClass::Integer) });
+    }
+    let has_bad_text =
+        own == Some(StorageClass::Text) && app.wide_columns.contains(&(table.id, column.id));
+    match held[..] {
+        [only] if Some(only.class) == own && !has_bad_text => Source::Typed(only),
+        _ => converted(to, held),
+    }
+}
+
+fn by_values(app: &App, table: &Table, column: &schema::Column) -> Source {
+    let held = held_shreds(app, table, column.id);
     let is_exact = !app.wide_columns.contains(&(table.id, column.id));
     // As text, 7 and 7.0 differ.
     let is_text = Affinity::of(&column.declared_type, false) == Affinity::Text;
@@ -133,6 +168,10 @@ fn source_of(app: &App, table: &Table, column: &schema::Column) -> Source {
 }
 
 impl Column {
+    pub fn new(name: impl Into<String>, source: Source) -> Self {
+        Self { name: name.into(), source, declared: None }
+    }
+
     pub fn field(&self) -> Field {
         let is_known = matches!(self.source, Source::Envelope(it) if it != Envelope::Cause);
         Field::new(&self.name, self.source.data_type(), !is_known)
@@ -146,6 +185,7 @@ impl Source {
             Self::Typed(shred) => std::slice::from_ref(shred),
             Self::Widened(shreds) => shreds,
             Self::Mixed(shreds) | Self::Fitted { shreds, .. } => shreds,
+            Self::Declared(reading) => &reading.shreds,
         }
     }
 
@@ -153,7 +193,7 @@ impl Source {
     pub fn envelope(&self) -> Option<Envelope> {
         match self {
             Self::Envelope(column) => Some(*column),
-            Self::Mixed(_) | Self::Fitted { .. } => Some(Envelope::Residual),
+            Self::Mixed(_) | Self::Fitted { .. } | Self::Declared(_) => Some(Envelope::Residual),
             _ => None,
         }
     }
@@ -172,6 +212,7 @@ impl Source {
             Self::Widened(_) => DataType::Float64,
             Self::Mixed(_) => mixed::data_type(),
             Self::Fitted { to, .. } => to.data_type(),
+            Self::Declared(reading) => reading.data_type(),
         }
     }
 
@@ -193,7 +234,9 @@ impl Source {
             return to.fit(name, &Self::Mixed(shreds.clone()).read(batch)?);
         }
         let column = self.shreds().first().map(|shred| computed::name_of(shred.column));
-        if let Some(values) = column.and_then(|name| batch.column_by_name(&name)) {
+        if let Some(values) = column.and_then(|name| batch.column_by_name(&name))
+            && !matches!(self, Self::Declared(_))
+        {
             return self.read_computed(values);
         }
         let stored = |name: &str| stored(batch, name);
@@ -207,6 +250,7 @@ impl Source {
                 take(&names, stored(Envelope::Cause.name())?, None)?
             }
             Self::Envelope(column) => cast(stored(column.name())?, &self.data_type())?,
+            Self::Declared(reading) => reading.read(batch, None)?,
             Self::Typed(shred) => cast(stored(&shred.name())?, &self.data_type())?,
             Self::Widened([integers, reals]) => {
                 let integers = cast(stored(&integers.name())?, &DataType::Float64)?;

@@ -2,13 +2,15 @@
 
 use super::{Column, Kind, Source};
 use crate::cells::{Cells, text_of};
+use crate::declared::{DeclaredType, convert, finalized};
 use datafusion::arrow::array::*;
-use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{Result, exec_datafusion_err};
+use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::common::{Result, exec_err};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_model::schema::Table;
+use tidewater_model::updates::Since;
 use tidewater_model::{StorageClass, TableId, ValueRef};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -18,6 +20,8 @@ pub enum Listed {
     Double,
     Text,
     Bytea,
+    /// A date, a time or a numeric, which only a declaration gives a column.
+    Declared(Since<4, DeclaredType>),
 }
 
 /// By the columns' names, in lower case.
@@ -26,7 +30,7 @@ pub type ColumnTypes = BTreeMap<String, Listed>;
 /// What decides the types of an app's columns.
 #[derive(Clone, Default)]
 pub enum Typing {
-    /// The values that they have held.
+    /// Their declarations, or else the values that they have held.
     #[default]
     Held,
     /// For a query of one table: these, and for any other column its values.
@@ -62,10 +66,16 @@ impl Typing {
             Self::Held => None,
         };
         let Some(to) = to else { return };
-        // A declaration can make integers stand for booleans or reals.
-        if has != to.data_type()
-            || (has == DataType::Int64 && ![to, Listed::Text].contains(&listed))
-        {
+        let is_as_told = match &column.source {
+            Source::Declared(reading) => reading.declaration.of == to.declared(),
+            // A declaration can make integers stand for booleans or reals.
+            _ if has == DataType::Int64 => {
+                to == Listed::Bigint && [to, Listed::Text].contains(&listed)
+            }
+            _ => has == to.data_type(),
+        };
+        if !is_as_told {
+            column.declared = None;
             column.source = Source::Fitted { name: column.name.clone(), shreds: shreds.into(), to };
         }
     }
@@ -87,10 +97,19 @@ pub fn likely_class(declared_type: &str) -> StorageClass {
 }
 
 impl Listed {
-    pub fn sent_as(data_type: &DataType) -> Option<Self> {
+    /// The type of a column that the catalogs list.
+    pub fn sent_as(field: &Field) -> Option<Self> {
         let all = [Self::Boolean, Self::Bigint, Self::Double, Self::Text, Self::Bytea];
-        let is_text = data_type.is_string().then_some(Self::Text);
-        all.into_iter().find(|it| it.data_type() == *data_type).or(is_text)
+        let declared = || DeclaredType::noted_in(field).map(|it| Self::Declared(finalized(it)));
+        all.into_iter().find(|it| it.reads(field.data_type())).or_else(declared)
+    }
+
+    /// Whether a client that was told this type rightly reads a result's column of that one.
+    pub fn reads(self, sent: &DataType) -> bool {
+        let own = self.data_type();
+        own == *sent
+            || (own.is_string() && sent.is_string())
+            || (own.is_decimal() && sent.is_decimal())
     }
 
     pub fn of(declared_type: &str) -> Self {
@@ -111,71 +130,39 @@ impl Listed {
     }
 
     pub fn data_type(self) -> DataType {
+        self.declared().data_type()
+    }
+
+    fn declared(self) -> DeclaredType {
         match self {
-            Self::Boolean => DataType::Boolean,
-            Self::Bigint => DataType::Int64,
-            Self::Double => DataType::Float64,
-            Self::Text => DataType::Utf8View,
-            Self::Bytea => DataType::BinaryView,
+            Self::Boolean => DeclaredType::Boolean,
+            Self::Bigint => DeclaredType::Bigint,
+            Self::Double => DeclaredType::Double,
+            Self::Text => DeclaredType::Text,
+            Self::Bytea => DeclaredType::Bytea,
+            Self::Declared(it) => *it,
         }
     }
 
     /// Gives the column `name` this type. A value that would change is an error.
     pub fn fit(self, name: &str, array: &ArrayRef) -> Result<ArrayRef> {
-        fn each<'a, T, A: Array + FromIterator<Option<T>> + 'static>(
-            cells: &'a Cells,
-            convert: impl Fn(ValueRef<'a>) -> Option<T>,
-        ) -> Result<ArrayRef, ValueRef<'a>> {
-            let cell = |value| match value {
-                ValueRef::Null => Ok(None),
-                _ => convert(value).map(Some).ok_or(value),
-            };
-            Ok(Arc::new(cells.iter().map(cell).collect::<Result<A, _>>()?))
-        }
         let cells = Cells::of(array)?;
-        let fitted = match self {
-            Self::Boolean => each::<_, BooleanArray>(&cells, |value| {
-                integer(value).filter(|n| matches!(n, 0 | 1)).map(|n| n == 1)
-            }),
-            Self::Bigint => each::<_, Int64Array>(&cells, integer),
-            Self::Double => each::<_, Float64Array>(&cells, real),
-            Self::Text => each::<_, StringViewArray>(&cells, text_of),
-            Self::Bytea => each::<_, BinaryViewArray>(&cells, |value| match value {
-                ValueRef::Text(bytes) | ValueRef::Blob(bytes) => Some(bytes),
-                _ => None,
-            }),
+        let values = cells.iter().map(|value| match (self, value) {
+            (Self::Bytea, ValueRef::Text(bytes)) => ValueRef::Blob(bytes),
+            _ => value,
+        });
+        let fitted: ArrayRef = match self {
+            Self::Text => Arc::new(StringViewArray::from_iter(values.map(text_of))),
+            _ => convert(self.declared().into(), values),
         };
-        fitted.map_err(|value| {
-            exec_datafusion_err!(
-                "the column {name} holds {:.40}, but the client was told that it is {}: have \
-                 it ask again, in DuckDB with CALL pg_clear_cache()",
-                text_of(value).unwrap_or_default(),
-                format!("{self:?}").to_lowercase()
-            )
-        })
-    }
-}
-
-/// Text that spells a number is from before a retype, and counts as that number.
-fn as_number(value: ValueRef<'_>) -> Option<ValueRef<'_>> {
-    let ValueRef::Text(text) = value else { return Some(value) };
-    let text = str::from_utf8(text).ok()?.trim_ascii();
-    let real = || text.parse().ok().filter(|x: &f64| x.is_finite()).map(ValueRef::Real);
-    text.parse().ok().map(ValueRef::Integer).or_else(real)
-}
-
-fn integer(value: ValueRef<'_>) -> Option<i64> {
-    match as_number(value)? {
-        ValueRef::Integer(n) => Some(n),
-        ValueRef::Real(x) if x.fract() == 0.0 => i64::try_from(x as i128).ok(),
-        _ => None,
-    }
-}
-
-fn real(value: ValueRef<'_>) -> Option<f64> {
-    match as_number(value)? {
-        ValueRef::Integer(n) => Some(n as f64).filter(|x| *x as i128 == i128::from(n)),
-        ValueRef::Real(x) => Some(x),
-        _ => None,
+        let is_lost =
+            |(row, value): &(usize, ValueRef)| *value != ValueRef::Null && fitted.is_null(*row);
+        let Some((_, lost)) = cells.iter().enumerate().find(is_lost) else { return Ok(fitted) };
+        exec_err!(
+            "the column {name} holds {:.40}, but the client was told that it is {}: have it ask \
+             again, in DuckDB with CALL pg_clear_cache()",
+            text_of(lost).unwrap_or_default(),
+            format!("{:?}", self.declared()).to_lowercase()
+        )
     }
 }

@@ -12,9 +12,10 @@ mod rekeyed;
 mod remade;
 mod scan;
 mod slices;
+mod twins;
 mod written;
 
-pub use columns::{Column, Source, columns_of, deleted_databases, every_shred};
+pub use columns::{Column, Source, columns_of, deleted_databases, every_shred, held_shreds};
 pub use listed::{ColumnTypes, Listed, Room, Typing};
 pub use namesakes::Namesakes;
 pub use other_versions::OtherVersion;

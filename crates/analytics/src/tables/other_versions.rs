@@ -1,12 +1,13 @@
 //! Finds the databases that compute by another version than the released one: those that have taken a
 //! staged one, and those that lack the formulas of one that is held back.
 
+use crate::computed::virtual_columns;
 use futures::future::try_join_all;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tidewater_lake::{App, Focus, Lake, Scan, View};
-use tidewater_model::schema::AppVersion;
-use tidewater_model::{DbId, Result, ShardId, Version};
+use tidewater_model::schema::{AppVersion, Column, Generated, Table};
+use tidewater_model::{Code, ColumnId, DbId, Result, ShardId, TableId, Version};
 use tidewater_schema::following::has_other_formulas;
 
 pub struct OtherVersion {
@@ -36,6 +37,60 @@ pub async fn other_versions(
         }
     }
     Ok(found)
+}
+
+/// Refuses to read a stored column of a database that is held back at a version in which it is virtual.
+/// That database stores nothing for it, so the lake would give NULL.
+pub async fn check_all_stored(
+    lake: &Lake,
+    app: &App,
+    read: &[(TableId, ColumnId)],
+    scan: &Scan,
+    view: View,
+) -> Result<()> {
+    if app.held_back == Version(0) {
+        return Ok(());
+    }
+    let mut suspects = Vec::new();
+    for table in &app.version.schema.tables {
+        for column in table.columns.iter().filter(|it| read.contains(&(table.id, it.id))) {
+            let is_suspect = match column.generated {
+                Some(how) => how == Generated::Stored,
+                None if column.added_in <= Version(1) => false,
+                None => is_virtual_in(
+                    &*lake.version(scan.app, Version(column.added_in.0 - 1)).await?,
+                    table,
+                    column,
+                ),
+            };
+            suspects.extend(is_suspect.then_some((table, column)));
+        }
+    }
+    if suspects.is_empty() {
+        return Ok(());
+    }
+    for number in by_version(lake, scan, view).await?.into_keys() {
+        if !(Version(1)..app.held_back).contains(&number) {
+            continue;
+        }
+        let version = lake.version(scan.app, number).await?;
+        if let Some((table, column)) =
+            suspects.iter().find(|it| is_virtual_in(&version, it.0, it.1))
+        {
+            return Err(Code::BadRequest.error(format!(
+                "the column {} of {} is stored now, but a database that is held back at version {number} \
+                 still computes it, so the lake has no values for it there. Mend the databases that \
+                 `tidewater schema status` lists, or name only the others with _db IN (…)",
+                column.name, table.name
+            )));
+        }
+    }
+    Ok(())
+}
+
+fn is_virtual_in(version: &AppVersion, table: &Table, column: &Column) -> bool {
+    let mut former = version.schema.table(table.id).into_iter().flat_map(virtual_columns);
+    former.any(|it| it.id == column.id || it.name.eq_ignore_ascii_case(&column.name))
 }
 
 /// A scan's databases, by the version that each had.

@@ -1,15 +1,17 @@
 //! A table of the lake, for DataFusion's planner.
 
 use super::left_off::LeftOff;
-use super::other_versions::other_versions;
+use super::other_versions::{check_all_stored, other_versions};
 use super::pushdown::{Bounds, in_both};
 use super::rekeyed::FeedKey;
 use super::remade::{Follower, Unseen};
-use super::{Column, LakeScan, Namesakes, Reader, ScanSpec, Slice, Source};
+use super::twins::{misfit_twin, written_twin};
+use super::{Column, LakeScan, Namesakes, Reader, ScanSpec, Slice, Source, held_shreds};
 use crate::computed::{ClassesHeld, Computed, Generator, ViewQuery, held_by};
+use crate::declared::DeclaredType;
 use crate::dialect::Role;
 use crate::errors::from_lake;
-use crate::mixed::{self, Collation, Conversion, Declared};
+use crate::mixed::{Collation, Conversion, Declared};
 use async_trait::async_trait;
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::catalog::{Session, TableProvider};
@@ -146,7 +148,9 @@ impl LakeTable {
             let affinity = (!is_expression).then(|| Affinity::of(&own.declared_type, strict));
             let conversion = affinity.and_then(Conversion::of);
             let would_convert = |by: &Conversion| shreds.iter().any(|it| by.changes(it.class));
-            let unconverted = match conversion.filter(would_convert) {
+            let is_converted = matches!(column.source, Source::Declared(_));
+            let is_as_written = !is_converted && !matches!(column.source, Source::Fitted { .. });
+            let unconverted = match conversion.filter(|by| !is_converted && would_convert(by)) {
                 Some(by) => retyped.clone()?.contains(&own.id).then_some(by),
                 None => None,
             };
@@ -156,23 +160,31 @@ impl LakeTable {
                 collation,
                 affinity,
                 unconverted,
+                time: DeclaredType::of(&own.declared_type).filter(|it| {
+                    it.is_time() && is_as_written && self.role(column) != Some(Role::Vacant)
+                }),
                 ..Declared::default()
             })
         };
         self.columns.iter().map(of).collect()
     }
 
+    /// A retyped column gives its values as written, and converts them where an operation needs its type.
+    fn role(&self, column: &Column) -> Option<Role> {
+        let retyped = column.declared.filter(|it| it.is_retyped).map(|it| it.declaration);
+        self.role_by_values(column).or(retyped.map(Role::Retyped))
+    }
+
     /// What a column that has held only integers was declared to hold, if not integers. Or else
     /// that its being text is only a guess.
-    fn role(&self, column: &Column) -> Option<Role> {
+    fn role_by_values(&self, column: &Column) -> Option<Role> {
         let Source::Typed(shred) = &column.source else { return None };
         let own = self.table.columns.iter().find(|own| own.id == shred.column);
         let declared = &own?.declared_type;
         if shred.class != StorageClass::Integer {
-            let mut held = self.app.shreds.get(&self.table.id).into_iter().flatten();
             let is_guess = shred.class == StorageClass::Text
                 && Affinity::of(declared, false) != Affinity::Text
-                && held.all(|it| it.column != shred.column);
+                && held_shreds(&self.app, &self.table, shred.column).is_empty();
             return is_guess.then_some(Role::Vacant);
         }
         if ["BOOL", "BOOLEAN"].iter().any(|name| name.eq_ignore_ascii_case(declared)) {
@@ -197,15 +209,18 @@ impl LakeTable {
         Ok(Vec::new())
     }
 
-    /// The same table with a twin for each widened column, if it has any.
-    pub fn with_twins(&self) -> Option<Self> {
-        let twin = |column: &Column| match &column.source {
-            Source::Widened(shreds) => Some(Column {
-                name: mixed::twin_name(&column.name),
-                source: Source::Mixed(shreds.into()),
-            }),
-            _ => None,
-        };
+    /// The same table with the values as they were written beside each column that converts them.
+    pub fn with_written_twins(&self) -> Option<Self> {
+        self.with_twins(written_twin)
+    }
+
+    /// The same table with a twin for each column that may have misfits.
+    pub fn with_misfit_twins(&self) -> Option<Self> {
+        self.with_twins(|column| misfit_twin(&self.app, &self.table, self.kind, column))
+    }
+
+    /// `None` if no column has one.
+    fn with_twins(&self, twin: impl Fn(&Column) -> Option<Column>) -> Option<Self> {
         let mut wider = self.clone();
         wider.columns.extend(self.columns.iter().filter_map(twin));
         (wider.columns.len() > self.columns.len()).then_some(wider)
@@ -392,6 +407,13 @@ impl TableProvider for LakeTable {
         let feed_key = self.check_feed(&mut scan).await.map_err(from_lake)?;
         let ids: Vec<_> = scan.shreds.iter().map(|shred| shred.column).collect();
         let computed = self.computed(&ids, &mut scan).await.map_err(from_lake)?;
+        let read = match &computed {
+            Some(Computed::View(view)) => view.columns_read().collect(),
+            _ => Vec::from_iter(scan.shreds.iter().map(|it| (scan.table, it.column))),
+        };
+        check_all_stored(&self.reader.lake, &self.app, &read, &scan, self.view)
+            .await
+            .map_err(from_lake)?;
         self.erased.check(&self.reader.lake, &scan, self.view).await.map_err(from_lake)?;
         if let Some(scanned) = session.config().get_extension::<crate::erasures::Scanned>() {
             scanned.note(&scan);
@@ -408,6 +430,11 @@ impl TableProvider for LakeTable {
         };
         if !namesakes.0.is_empty() && !scan.envelope.contains(&Envelope::DbId) {
             scan.envelope.insert(0, Envelope::DbId);
+        }
+        for column in &columns {
+            if let Source::Declared(reading) = &column.source {
+                reading.naming.iter().for_each(|it| it.widen(&mut scan));
+            }
         }
         let useful = slices.len().max((Slice::rows_in(&slices) / ROWS_A_PARTITION) as usize);
         let partitions = match self.in_stored_order {

@@ -5,6 +5,7 @@
 
 use super::Namesakes;
 use crate::computed::{AppView, ClassesHeld};
+use crate::declared::Declarations;
 use crate::errors::{crashed, from_lake};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::common::{DataFusionError, Result};
@@ -37,6 +38,9 @@ pub struct Reader {
     pub lake: Lake,
     pub disk: Arc<DiskManager>,
     pub views: moka::sync::Cache<(AppId, Version, Timestamp), Arc<[AppView]>>,
+    /// By whether the lake was finalized, and when the released and the staged version were published.
+    pub declarations:
+        moka::sync::Cache<(bool, AppId, Version, [Option<Timestamp>; 2]), Arc<Declarations>>,
     /// What some computed columns of a table or a view hold.
     pub held: Cache<(CutAndErasures, AppId, TableId, Vec<ColumnId>), ClassesHeld>,
     namesakes: Cache<(Cut, AppId), Namesakes>,
@@ -61,6 +65,10 @@ impl Reader {
             lake,
             disk,
             views: views.time_to_idle(IDLE_TIME).build(),
+            declarations: moka::sync::Cache::builder()
+                .max_capacity(CACHED_FACTS)
+                .time_to_idle(IDLE_TIME)
+                .build(),
             held: Cache::new(CACHED_FACTS),
             namesakes: Cache::new(CACHED_FACTS),
             picks: picks.time_to_idle(IDLE_TIME).build(),

@@ -4,7 +4,7 @@ use super::rekeyed::FeedKey;
 use super::{Column, Namesakes, Reader, SharedScan, Slice, Source, leaf_methods, leaf_properties};
 use crate::computed::Computed;
 use crate::errors::from_lake;
-use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
+use datafusion::arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use datafusion::arrow::compute::BatchCoalescer;
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::tree_node::TreeNodeRecursion;
@@ -123,7 +123,18 @@ impl LakeScan {
 }
 
 fn assemble(columns: &[Column], schema: SchemaRef, stored: &RecordBatch) -> Result<RecordBatch> {
-    let arrays = columns.iter().map(|column| column.source.read(stored)).collect::<Result<_>>()?;
+    let mut arrays: Vec<ArrayRef> = Vec::new();
+    for column in columns {
+        arrays.push(match &column.source {
+            Source::Declared(twin) if twin.naming.is_some() => {
+                let is_its_column = |it: &Column| {
+                    matches!(&it.source, Source::Declared(it) if it.naming.is_none() && it.shreds == twin.shreds)
+                };
+                twin.read(stored, columns.iter().position(is_its_column).and_then(|it| arrays.get(it)))?
+            }
+            other => other.read(stored)?,
+        });
+    }
     let rows = RecordBatchOptions::new().with_row_count(Some(stored.num_rows()));
     ::metrics::counter!("tidewater_query_scanned_rows_total").increment(stored.num_rows() as u64);
     Ok(RecordBatch::try_new_with_options(schema, arrays, &rows)?)

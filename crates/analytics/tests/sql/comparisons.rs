@@ -166,11 +166,8 @@ async fn p6_a_retyped_column_is_compared_as_declared_and_shown_as_written() {
     for misuse in ["max(cost) OVER ()", "greatest(cost, cost)"] {
         sql.refuses(&format!("SELECT {misuse} FROM t"), "BAD_REQUEST", "retyped").await;
     }
-    let refusal = sql.reply("SELECT sum(cost) FROM t", only_text).await;
-    assert!(
-        refusal["message"].as_str().unwrap().starts_with("sum doesn't take (text)"),
-        "{refusal}"
-    );
+    let sum = sql.rows_at("SELECT sum(cost) FROM t", only_text).await;
+    assert_eq!(sum, json!([[n * (7 + 90 + 1000 + 7)]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

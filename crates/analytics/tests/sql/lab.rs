@@ -16,6 +16,7 @@ use tidewater_model::home::NodeStatus;
 use tidewater_model::record::{Cause, Event, Record};
 use tidewater_model::schema::{AppVersion, Column, Schema, Table};
 use tidewater_model::shipping::{GroupNews, Receipt, Shipment};
+use tidewater_model::updates::{ClusterVersion, Spoken};
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::*;
 use tidewater_net::loopback::{self, Ports};
@@ -30,6 +31,8 @@ pub struct Lab {
     pub nodes: Vec<(Net, Lake)>,
     edge: Net,
     versions: Vec<Arc<AppVersion>>,
+    /// The one under which it publishes migrations.
+    cluster_version: ClusterVersion,
     unsent: Shipment,
     lsns: BTreeMap<DbId, Lsn>,
     folder: tempfile::TempDir,
@@ -100,7 +103,13 @@ impl Lab {
 
     /// With an app whose first version is a real migration's.
     pub async fn migrated(lake_nodes: u32, sql: &str) -> Self {
+        Self::migrated_under(Spoken::BUILT.newest, lake_nodes, sql).await
+    }
+
+    /// Under cluster version 3, columns have the types of their values.
+    pub async fn migrated_under(version: ClusterVersion, lake_nodes: u32, sql: &str) -> Self {
         let mut lab = Self::without_app(lake_nodes, Options::new(Default::default())).await;
+        lab.cluster_version = version;
         lab.migrate(sql);
         lab
     }
@@ -128,8 +137,8 @@ impl Lab {
                 }));
             }
         });
-        let (versions, unsent, lsns) = Default::default();
-        let mut lab = Self { nodes, edge, versions, unsent, lsns, folder, _ports };
+        let (versions, cluster_version, unsent, lsns) = Default::default();
+        let mut lab = Self { nodes, edge, versions, cluster_version, unsent, lsns, folder, _ports };
         lab.unsent.groups.push((GROUP, GroupNews::Register));
         lab
     }
@@ -155,6 +164,7 @@ impl Lab {
             app: AppId(1),
             app_name: APP.into(),
             sql: sql.into(),
+            cluster_version: self.cluster_version,
             published_at: Timestamp::now(),
             ..Migration::default()
         };

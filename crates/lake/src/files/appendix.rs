@@ -3,18 +3,19 @@
 //! A file has no column for what none of its rows holds, and an added default may not be written
 //! into it yet. Iceberg's format 2 has no defaults, and PyIceberg's filters go wrong on a missing
 //! column. So readers get the file's own bytes and then an appendix: those columns, and a footer
-//! that lists them with the rest. It has `_db` too, if a database is shown under another name.
+//! that lists them with the rest. It has `_db` too, if a database is shown under another name, and
+//! any columns that are [`Derived`].
 
 use super::encoder::Encoder;
-use super::shred::fill_defaults;
+use super::shred::{fill_defaults, replace};
 use super::writer::{Effort, Style, properties};
 use super::{Columns, OpenFile, batch_of, conform, slices};
-use crate::layout::{self, Envelope, Shred};
+use crate::layout::{self, Derived, Envelope, Shred};
 use crate::manifest::File;
 use crate::objects::{Fault, Outcome};
 use crate::{ALL_DATABASES, AddedDefault, Lake, Picked};
 use arrow::array::{RecordBatch, StringViewArray};
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::*;
@@ -51,7 +52,7 @@ impl Lake {
             !stored.contains(it) || defaults.iter().any(|default| default.shred == *it)
         };
         let shreds = Vec::from_iter(shreds.iter().copied().filter(is_lacking));
-        Ok((!shreds.is_empty()).then_some(Lacking { shreds, defaults }))
+        Ok(Some(Lacking { shreds, defaults }).filter(|it| *it != Lacking::default()))
     }
 
     /// The same bytes on every node, or `None` if the file has been deleted.
@@ -61,8 +62,11 @@ impl Lake {
         file: &File,
         lacking: &Lacking,
         suffixes: &Suffixes,
+        derived: &dyn Derived,
     ) -> Result<Option<Bytes>> {
-        super::served::unless_gone(self.make_appendix(shard, file, lacking, suffixes).await)
+        super::served::unless_gone(
+            self.make_appendix(shard, file, lacking, suffixes, derived).await,
+        )
     }
 
     async fn make_appendix(
@@ -71,21 +75,24 @@ impl Lake {
         file: &File,
         lacking: &Lacking,
         suffixes: &Suffixes,
+        derived: &dyn Derived,
     ) -> Outcome<Bytes> {
         let open = OpenFile::open(&self.objects, shard, file, true).await?;
         let unreadable = |error: ParquetError| Fault::unreadable(open.path(), error);
         let name = (!suffixes.is_empty()).then_some(Envelope::DbName);
-        let schema = layout::schema(name.as_slice(), &lacking.shreds);
+        let schema = schema_with(&layout::schema(name.as_slice(), &lacking.shreds), derived);
         let mut writer =
             Encoder::new(schema.clone(), &schema, properties(&schema, Style::Plain, Effort::Quick));
         let envelope = [Envelope::Version, Envelope::Op].into_iter().chain(name);
-        let envelope = Vec::from_iter(envelope.map(Envelope::field_id));
-        let is_needed = |id| {
-            envelope.contains(&id) || lacking.defaults.iter().any(|it| it.shred.field_id() == id)
-        };
+        let mut inputs = derived.inputs();
+        let envelope = envelope.chain((!inputs.is_empty()).then_some(Envelope::Residual));
+        inputs.extend(lacking.defaults.iter().map(|it| it.shred));
+        let needed = envelope.map(Envelope::field_id).chain(inputs.iter().map(|it| it.field_id()));
+        let needed = BTreeSet::from_iter(needed);
+        let is_needed = |id| needed.contains(&id);
         for (group, rows) in Vec::from_iter(open.group_rows()).into_iter().enumerate() {
             let mut stored = batch_of(Schema::empty().into(), Vec::new(), rows.len());
-            if !lacking.defaults.is_empty() || name.is_some() {
+            if !inputs.is_empty() || name.is_some() {
                 let fetched = open.clone().fetch(&self.objects, group, is_needed).await?;
                 stored = fetched.decode(&ALL_DATABASES, None)?.map_or(stored, |it| it.1);
             }
@@ -96,7 +103,7 @@ impl Lake {
                 if !lacking.defaults.is_empty() {
                     piece = fill_defaults(&piece, &lacking.defaults);
                 }
-                writer.write(&conform(&piece, &schema));
+                writer.write(&conform(&with_derived(&piece, derived), &schema));
             }
             writer.flush();
             tokio::task::yield_now().await;
@@ -108,6 +115,16 @@ impl Lake {
         ParquetMetaDataWriter::new(&mut bytes, &footer).finish().map_err(unreadable)?;
         Ok(bytes.into())
     }
+}
+
+pub(super) fn schema_with(stored: &Schema, derived: &dyn Derived) -> SchemaRef {
+    let added = derived.fields().into_iter().map(Arc::new);
+    Schema::new(Vec::from_iter(stored.fields().iter().cloned().chain(added))).into()
+}
+
+pub(super) fn with_derived(stored: &RecordBatch, derived: &dyn Derived) -> RecordBatch {
+    let inputs = conform(stored, &layout::schema(&[Envelope::Residual], &derived.inputs()));
+    replace(stored, derived.fields().into_iter().map(Arc::new).zip(derived.arrays(&inputs)))
 }
 
 pub(super) fn renamed(batch: &RecordBatch, suffixes: &Suffixes) -> RecordBatch {

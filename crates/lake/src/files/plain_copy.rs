@@ -1,10 +1,10 @@
 //! Copies a table's rows out of files that outside engines can't read, into one that they can.
 
-use super::appendix::renamed;
+use super::appendix::{renamed, schema_with, with_derived};
 use super::served::unless_gone;
 use super::shred::{fill_defaults, shred};
 use super::{FileWriter, Style, Suffixes, conform, slices};
-use crate::layout::{self, Envelope};
+use crate::layout::{self, Derived, Envelope};
 use crate::read::source::{SourceReader, Values, Want};
 use crate::{Lake, Picked, Scan};
 use bytes::Bytes;
@@ -18,11 +18,13 @@ impl Lake {
         scan: &Scan,
         files: &[Picked],
         suffixes: &Suffixes,
+        derived: &dyn Derived,
     ) -> Result<Option<Bytes>> {
         let mut want =
             Want { envelope: Envelope::ALL.into(), values: Values::Encoded, ..scan.want() };
         let encoded = want.schema_with(&[]);
-        let schema = layout::schema(&Envelope::ALL, &scan.shreds);
+        let schema = schema_with(&layout::schema(&Envelope::ALL, &scan.shreds), derived);
+        let shreds = [scan.shreds.clone(), derived.inputs()].concat();
         let mut writer =
             FileWriter::new(self.new_id(), schema.clone(), Style::Plain, self.options.group_rows);
         for file in files {
@@ -37,8 +39,9 @@ impl Lake {
                     return Ok(None);
                 };
                 for piece in batch.into_iter().flat_map(|it| slices(it, schema.fields().len())) {
-                    let typed = shred(&renamed(&piece, suffixes), Some(&scan.shreds));
-                    writer.write(&conform(&fill_defaults(&typed, &scan.defaults), &schema));
+                    let typed = shred(&renamed(&piece, suffixes), Some(&shreds));
+                    let whole = with_derived(&fill_defaults(&typed, &scan.defaults), derived);
+                    writer.write(&conform(&whole, &schema));
                 }
             }
         }

@@ -225,7 +225,7 @@ pub(super) fn properties(schema: &Schema, style: Style, effort: Effort) -> Write
         .set_data_page_row_count_limit(page_rows);
     for field in schema.fields() {
         let encoding = match field.data_type() {
-            DataType::Float64 => Encoding::PLAIN,
+            DataType::Float64 | DataType::Boolean | DataType::Decimal128(..) => Encoding::PLAIN,
             DataType::Utf8View | DataType::BinaryView if style == Style::Plain => Encoding::PLAIN,
             DataType::Utf8View | DataType::BinaryView => Encoding::DELTA_LENGTH_BYTE_ARRAY,
             _ => Encoding::DELTA_BINARY_PACKED,

@@ -5,7 +5,7 @@ use crate::Horizon;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tidewater_model::updates::ClusterVersion;
+use tidewater_model::updates::{ClusterVersion, Since};
 use tidewater_model::{GroupId, NodeId, SnapshotId, Timestamp};
 
 pub const STAMPS_IN_PAGE: u64 = 256;
@@ -40,6 +40,9 @@ pub struct Head {
     pub version: ClusterVersion,
     #[serde(default)]
     pub erasures: Erasures,
+    /// The snapshot that finalized cluster version 4, with its time. Analysts get declared types from it on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub declared_types_from: Option<Since<4, (SnapshotId, Timestamp)>>,
 }
 
 fn not_yet() -> Timestamp {

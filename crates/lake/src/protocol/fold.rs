@@ -141,6 +141,9 @@ impl Draft {
         offer.erasing.iter().for_each(|step| self.add_erasing(step));
         self.reshards.extend(offer.reshard);
         self.head.version = self.head.version.max(offer.finalize.unwrap_or_default());
+        let from_here =
+            updates::Since::new(self.head.version, (self.head.snapshot, self.stamp.time));
+        self.head.declared_types_from = self.head.declared_types_from.or(from_here);
         if let Some(scrub) = offer.scrub.as_deref().filter(|it| it.to > self.head.scrub.to) {
             self.head.scrub = scrub.clone();
         }

@@ -156,7 +156,8 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
     let oldest_live = earlier.first_standing(oldest_live);
     let sql = reading::checked_text(&migration.sql)?;
     let plan = last.map(Plan::of).transpose()?;
-    let Plan { storage: published, mut ids, mut retypes, .. } = plan.unwrap_or_default();
+    let Plan { storage: published, mut ids, mut retypes, time_units, .. } =
+        plan.unwrap_or_default();
     if last.is_some_and(Plan::is_earlier) {
         retypes = crate::earlier::retypes(earlier, &published);
     }
@@ -198,6 +199,7 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
         shared,
         cluster_version: migration.cluster_version,
         abandoned: None,
+        time_units: crate::time_units::after(time_units, &sql, &schema, migration.cluster_version)?,
     };
 
     let mut made = AppVersion {

@@ -5,7 +5,7 @@ use crate::dialect::binder::{Call, Value, exprs, parts};
 use crate::dialect::casts::{Mode, only_widens};
 use crate::dialect::overloads::Overload;
 use crate::dialect::types::{Type, numeric, scale_of};
-use crate::mixed;
+use crate::{declared, mixed};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, internal_err, plan_err};
 use datafusion::functions::core as own;
@@ -35,6 +35,8 @@ const SAFE: &[&str] = &[
     "order_by_class",
     "to_mixed",
     "typeof",
+    "as_written",
+    declared::FITS,
 ];
 
 pub fn all() -> Vec<Overload> {
@@ -58,10 +60,11 @@ pub fn all() -> Vec<Overload> {
             call.vacant_if(Value::are_vacant(&values[..1]), nullif(call, values)?)
         };
         "ifnull" | "nvl"(Any, Any) = |call, values| call.to("coalesce", exprs(values));
-        "typeof" | "as_integer" | "as_real" | "as_text" | "as_blob"(Any) = |call, values| {
+        "typeof" | "as_integer" | "as_real" | "as_text" | "as_blob" | "as_written"(Any) = |call, values| {
             let function = mixed::functions().find(|it| it.name() == call.name);
             Ok(function.expect("it is one of these").call(exprs(values)))
         };
+        "fits"(Any) = |_, values| Ok(declared::fits(values[0].expr.clone(), values[0].retyped()));
         "+"(Any) = unchanged;
     };
     let repeating = built! {

@@ -1,6 +1,6 @@
 //! What DuckDB is told when it reads the catalogs.
 
-use super::generations::{Generations, Met, pages_of};
+use super::generations::{Generations, Scanner, pages_of};
 use super::{binary, text, type_for};
 use crate::dialect::selects;
 use crate::postgres::listing::{Relation, computed, unless_slow_view};
@@ -23,7 +23,7 @@ pub async fn list(
     engine: &Engine,
     app: &AppAt,
     statement: &mut Statement,
-    met: &Met,
+    scanner: Scanner<'_>,
 ) -> Result<Option<Vec<Relation>>> {
     let only = only_table(statement);
     let Statement::Query(query) = statement else { return Ok(None) };
@@ -54,12 +54,11 @@ pub async fn list(
     };
     let lake = &engine.reader().lake;
     let generations =
-        notes::update(&**lake.store(), &Generations::path(lake, app, met), note).await?;
+        notes::update(&**lake.store(), &Generations::path(lake, app, scanner), note).await?;
     // A look-up of one name may find nothing in its schema, and DuckDB then keeps what it had.
     if only.is_none() {
-        met.note_listing(told.iter().map(|it| &it.0).zip(&generations));
+        scanner.met.note_listing(told.iter().map(|it| &it.0).zip(&generations));
     }
-    let in_force = lake.head_version();
 
     let [schema, table] = match table_name {
         SelectItem::ExprWithAlias { .. } => ["table_schema", "table_name"],
@@ -74,7 +73,7 @@ pub async fn list(
         conditions.extend(all.iter().zip(generations).filter(|it| it.1 > 0).map(|(it, number)| {
             CaseWhen {
                 condition: binary(is(schema, it.schema), BinaryOperator::And, is(table, &it.name)),
-                result: parsed(pages_of(number, in_force).to_string()),
+                result: parsed(pages_of(number).to_string()),
             }
         }));
     }
@@ -111,11 +110,17 @@ async fn list_one(
         let of = match type_for(&app, table, column, field) {
             Listed::Text if declared == Listed::Text => Listed::Text,
             // Finding out what it has held would take computing all of history.
-            _ if kind == Kind::History && column.generated == Some(Generated::Virtual) => declared,
+            Listed::Text
+                if kind == Kind::History && column.generated == Some(Generated::Virtual) =>
+            {
+                declared
+            }
             Listed::Text => fitting(engine, &app, &listed, &name, declared).await?,
             of => of,
         };
-        *field = Field::new(field.name(), of.data_type(), true).into();
+        if !matches!(of, Listed::Declared(_)) {
+            *field = Field::new(field.name(), of.data_type(), true).into();
+        }
         types.extend((of != Listed::Text).then_some((name, of)));
     }
     listed.columns = Schema::new(fields);

@@ -1,4 +1,4 @@
-//! The types that DuckDB has been told, as the store remembers them for an app.
+//! The types that DuckDB has been told, as the store remembers them for each token.
 //!
 //! A table gets another generation when one of its columns is listed with another type. DuckDB
 //! splits a scan into tasks of [`PAGES_A_TASK`] pages, and names each task's pages. So each
@@ -17,10 +17,10 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashSet};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use tidewater_auth::Grant;
 use tidewater_formats::{Format, stored};
 use tidewater_lake::Lake;
 use tidewater_lake::manifest::Stored;
-use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{Moment, Result};
 
 /// The default of its setting `pg_pages_per_task`.
@@ -29,14 +29,22 @@ pub const PAGES_A_TASK: u64 = 1000;
 /// Once a table has so many, earlier ones are given out again, since each costs every scan a task.
 const IN_ORDER: usize = 32;
 
-/// For any generation but the first. In a join, DuckDB doesn't split a table of under two whole tasks, and
-/// reads any other outside its transaction. The second generation is known by having pages
-/// at all, though not to nodes that speak only cluster version 2.
-pub fn pages_of(generation: usize, in_force: Option<ClusterVersion>) -> u64 {
+/// For any generation but the first. The second is known by having pages at all. In a join, DuckDB reads
+/// any later one outside its transaction, since that has two whole tasks or more.
+pub fn pages_of(generation: usize) -> u64 {
     match generation {
-        1 if in_force >= Some(ClusterVersion(3)) => 1,
+        1 => 1,
         _ => (generation as u64 + 1) * PAGES_A_TASK,
     }
+}
+
+/// The connection that lists or scans a table.
+#[derive(Clone, Copy)]
+pub struct Scanner<'a> {
+    pub caller: &'a Grant,
+    pub met: &'a Met,
+    /// Whether it is in a transaction, or has named the moment that it reads.
+    pub has_moment: bool,
 }
 
 /// What is known of the generation that a scan's DuckDB has.
@@ -85,19 +93,26 @@ impl Stored for Generations {
 }
 
 impl Generations {
-    /// Those that attach at a moment have generations of their own, and so change no other's.
-    pub fn path(lake: &Lake, app: &AppAt, met: &Met) -> Path {
-        let moment =
-            match met.moment.get().filter(|_| lake.head_version() >= Some(ClusterVersion(3))) {
-                Some(Moment::Snapshot(it)) => format!("-at-snapshot-{it}"),
-                Some(Moment::Time(it)) => format!("-at-time-{}", it.0),
-                _ => String::new(),
-            };
-        format!("postgres/{}/duckdb{moment}", app.name()).into()
+    /// Those that attach at a moment have generations of their own, and so change no other's. So does
+    /// each token, so that a new one starts afresh. Tokens from before cluster version 4 go on sharing
+    /// theirs, since a DuckDB may have stayed attached through that update.
+    pub fn path(lake: &Lake, app: &AppAt, Scanner { caller, met, .. }: Scanner) -> Path {
+        let whose = match met.moment.get() {
+            Some(Moment::Snapshot(it)) => format!("-at-snapshot-{it}"),
+            Some(Moment::Time(it)) => format!("-at-time-{}", it.0),
+            _ if lake.declared_types_since().is_some_and(|since| since < caller.issued_at) => {
+                format!("-of-{}", notes::name_of(caller, None))
+            }
+            _ => String::new(),
+        };
+        format!("postgres/{}/duckdb{whose}", app.name()).into()
     }
 
-    pub async fn read(lake: &Lake, app: &AppAt, met: &Met) -> Result<Self> {
-        Ok(notes::read(&**lake.store(), &Self::path(lake, app, met)).await?.0.unwrap_or_default())
+    pub async fn read(lake: &Lake, app: &AppAt, scanner: Scanner<'_>) -> Result<Self> {
+        Ok(notes::read(&**lake.store(), &Self::path(lake, app, scanner))
+            .await?
+            .0
+            .unwrap_or_default())
     }
 
     /// Gives the generation that has these types. The scans of the first two look like those that

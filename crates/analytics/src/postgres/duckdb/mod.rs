@@ -1,7 +1,8 @@
 //! DuckDB's Postgres extension.
 //!
 //! It reads the catalogs once, and then takes each column's bytes for the type that it saw there, on
-//! any connection, to any node. Types change with the values. So the catalogs tell it two things
+//! any connection, to any node. A release can change a type, and so can a value in a column that has no
+//! declared one. So the catalogs tell it two things
 //! that each of its scans repeats:
 //!
 //! - A text column has a type that it doesn't know, so it asks for `c::VARCHAR`.
@@ -13,7 +14,7 @@ mod hints;
 mod scan;
 
 pub use catalog::list;
-pub use generations::Met;
+pub use generations::{Met, Scanner};
 pub use hints::Signs;
 pub use scan::{Protocol, adapt_scan, adapt_text_scan, is_text_scan};
 
@@ -30,19 +31,19 @@ pub fn is_its_copy(options: &[CopyOption]) -> bool {
 }
 
 /// How it begins each of its transactions.
-pub fn is_its_begin(sql: &str) -> bool {
+fn is_its_begin(sql: &str) -> bool {
     sql.starts_with("BEGIN TRANSACTION ISOLATION LEVEL ")
 }
 
 /// What it asks once for each `ATTACH`, on the first connection.
-pub fn is_its_attach(sql: &str) -> bool {
+fn is_its_attach(sql: &str) -> bool {
     sql == "SELECT version(), (SELECT COUNT(*) FROM pg_settings WHERE name LIKE 'rds%')"
 }
 
 /// The type in which it best reads a column whose results have `field`.
 fn type_for(app: &AppAt, table: &Table, column: &Column, field: &Field) -> Listed {
     let is_exact = !app.app.wide_columns.contains(&(table.id, column.id));
-    match Listed::sent_as(field.data_type()).unwrap_or(Listed::Text) {
+    match Listed::sent_as(field).unwrap_or(Listed::Text) {
         // Old numbers of a retyped column compare as text.
         Listed::Bigint | Listed::Double
             if Affinity::of(&column.declared_type, false) == Affinity::Text =>

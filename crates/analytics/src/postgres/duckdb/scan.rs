@@ -1,7 +1,7 @@
 //! DuckDB's scans read a table in the types that it was told, as it doesn't check again the conditions
 //! that it sends.
 
-use super::generations::{Generation, Generations, Met, PAGES_A_TASK};
+use super::generations::{Generation, Generations, PAGES_A_TASK, Scanner};
 use super::{binary, text, type_for};
 use crate::Engine;
 use crate::dialect::selects;
@@ -50,7 +50,7 @@ pub async fn adapt_scan(
     engine: &Engine,
     app: AppAt,
     scan: &mut Statement,
-    met: &Met,
+    scanner @ Scanner { met, .. }: Scanner<'_>,
     protocol: Protocol,
 ) -> Result<AppAt> {
     let Some((_, (schema, kind, table))) = only_table(&scan.ast, &app) else { return Ok(app) };
@@ -64,6 +64,14 @@ pub async fn adapt_scan(
         Some((0, LAST_PAGE)) => Generation::AtLeast(met.raise(&path, 1)),
         Some((first, LAST_PAGE)) if first % PAGES_A_TASK == 0 => {
             let named = (first / PAGES_A_TASK) as usize;
+            if !scanner.has_moment {
+                return Err(Code::BadRequest.error(format!(
+                    "DuckDB is reading {} outside its transaction, so its query could mix two snapshots. \
+                     It does that in a join, once a table's types have changed twice. Attach with a new \
+                     token, or send the query through postgres_query",
+                    table.name
+                )));
+            }
             met.raise(&path, named);
             Generation::Exactly(named)
         }
@@ -80,7 +88,7 @@ pub async fn adapt_scan(
     });
     let now = engine.with_computed_types(app.clone(), &scan.words).await?;
     let held = Relation::of(&now, (schema, kind, table)).columns;
-    let known = Generations::read(&engine.reader().lake, &app, met).await?;
+    let known = Generations::read(&engine.reader().lake, &app, scanner).await?;
     // No DuckDB has listed the table, so it was told no types.
     if protocol == Protocol::Text && !known.has(&path) {
         return Ok(app);

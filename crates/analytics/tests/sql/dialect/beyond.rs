@@ -14,7 +14,7 @@ async fn jobs() -> (Lab, Analyst) {
     let rows = [
         json!([1, "a", 1, "2026-01-31 23:30:00"]),
         json!([2, "b", 0, ""]),
-        json!([3, "b", 2, null]),
+        json!([3, "b", 1, null]),
     ];
     lab.insert(1, "jobs", &rows.map(|row| row.as_array().unwrap().iter().map(value).collect()));
     lab.commit().await;
@@ -77,7 +77,6 @@ async fn a_refusal_names_what_it_refuses_and_gives_advice() {
         ("SELECT '03/04/2026'::date", "2026-01-31"),
         ("SELECT '1'::jsonb AS j ORDER BY j", "->>"),
         ("SELECT repeat('x', 1000000000000)", "16 MiB"),
-        ("SELECT coalesce(done, false) FROM jobs", "holds 2"),
         (
             "WITH RECURSIVE n(x) AS (SELECT 1 UNION ALL SELECT x * 1.5 FROM n WHERE x < 9) SELECT x FROM n",
             "cast its first",
@@ -102,10 +101,10 @@ async fn the_exceptions_to_postgresql_are_those_of_the_manual() {
         ),
         (
             "SELECT sum(done), max(done), count(*) FILTER (WHERE done = 2) FROM jobs",
-            json!([[3, 2, 1]]),
+            json!([[2, 1, 0]]),
         ),
         ("SELECT id FROM jobs WHERE done", json!([[1], [3]])),
-        ("SELECT id FROM jobs WHERE done AND done = true AND done IS TRUE", json!([[1]])),
+        ("SELECT id FROM jobs WHERE done AND done = true AND done IS TRUE", json!([[1], [3]])),
         ("SELECT (5 / 2.0)::text, coalesce(1, 0.25)::text", json!([["2.5", "1.00"]])),
         ("SELECT 1 UNION SELECT 'a' ORDER BY 1", json!([[1], ["a"]])),
         ("SELECT id FROM jobs WHERE opened <> '' AND opened::date < '2026-02-01'", json!([[1]])),

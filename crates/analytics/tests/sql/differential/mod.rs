@@ -6,6 +6,7 @@ mod grammar;
 mod guards;
 mod join_order;
 mod mended;
+mod misfits;
 mod retypes;
 
 use crate::PLENTY;

@@ -7,6 +7,8 @@ use crate::lab::Lab;
 use rand::prelude::*;
 use rusqlite::params_from_iter;
 use tidewater_model::StorageClass;
+use tidewater_model::updates::ClusterVersion;
+use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::to_sqlite;
 
 const TYPES: &[&str] = &["TEXT", "INTEGER", "REAL", "NUMERIC", "BLOB", "TEXT COLLATE NOCASE"];
@@ -135,9 +137,20 @@ fn for_sqlite(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn retyped_columns_pick_the_rows_of_declared_ones() {
+    // A `BLOB` column takes only blobs now, and one with no type converts as little.
+    let types = Vec::from_iter(TYPES.iter().map(|it| it.trim_start_matches("BLOB")));
+    compare_with_declared(ClusterVersion(4), &types).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retyped_columns_pick_those_rows_at_a_snapshot_with_no_declared_types() {
+    compare_with_declared(ClusterVersion(3), TYPES).await;
+}
+
+async fn compare_with_declared(version: ClusterVersion, types: &[&str]) {
     for seed in seeds(4) {
         let random = &mut StdRng::seed_from_u64(seed);
-        let [first, second] = [(); 2].map(|()| [(); 2].map(|()| *TYPES.choose(random).unwrap()));
+        let [first, second] = [(); 2].map(|()| [(); 2].map(|()| *types.choose(random).unwrap()));
         let create = |[a, b]: [&str; 2]| {
             format!("CREATE TABLE t(id INTEGER PRIMARY KEY, a {a}, b {b}); {REST}")
         };
@@ -146,7 +159,7 @@ async fn retyped_columns_pick_the_rows_of_declared_ones() {
             format!("ALTER TABLE t ALTER COLUMN a TO a {a}; ALTER TABLE t ALTER COLUMN b TO b {b}");
         let written = &VALUES[..*[6, 8, 11, 16, VALUES.len()].choose(random).unwrap()];
         let (mut lab, declared) =
-            (Lab::migrated(1, &create(first)).await, database(&create(second)));
+            (Lab::migrated_under(version, 1, &create(first)).await, database(&create(second)));
         let new_rows = *[0, 6].choose(random).unwrap();
         let mut held = [Vec::new(), Vec::new()];
         for (db, types, ids) in [(0, first, 0..10), (1, second, 10..10 + new_rows)] {
@@ -187,7 +200,17 @@ async fn retyped_columns_pick_the_rows_of_declared_ones() {
             let (sql, for_a) = for_sqlite(theirs, "a", a, &held[0]);
             let (sql, for_b) = for_sqlite(sql, "b", b, &held[1]);
             let difference = difference_from(&lake, &declared, &query, &sql).await;
-            let is_excused = |it: &str| (for_a || for_b) && it.contains("be read as an integer");
+            // A column that wasn't retyped has misfits here.
+            let is_plain = |place: usize| {
+                Affinity::of(first[place], false) == Affinity::of(second[place], false)
+            };
+            let plain = [("a", is_plain(0)), ("b", is_plain(1)), ("x", true), ("y", true)];
+            let is_excused = |it: &str| {
+                ((for_a || for_b) && it.contains("be read as an integer"))
+                    || plain
+                        .iter()
+                        .any(|(name, is)| *is && it.contains(&format!("as_written({name})")))
+            };
             let difference = difference.filter(|it| !is_excused(it));
             differences.extend(difference.map(|it| format!("{it}\n  {first:?} to {second:?}")));
         }

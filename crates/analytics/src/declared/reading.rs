@@ -1,0 +1,144 @@
+//! Makes a column of its declared type from a scan's batch, and the refusal for each of its misfits.
+
+use super::{Declaration, convert};
+use crate::cells::{Cells, text_of};
+use crate::computed::add_missing;
+use crate::tables::{Written, stored};
+use datafusion::arrow::array::*;
+use datafusion::arrow::datatypes::{DataType, Int64Type};
+use datafusion::common::Result;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tidewater_lake::Scan;
+use tidewater_lake::layout::{Envelope, Shred};
+use tidewater_model::ValueRef;
+use tidewater_schema::sql::literal;
+
+/// How much of a value a refusal quotes.
+const QUOTED_CHARS: usize = 60;
+
+/// One column of a scan. It has the typed values, with NULL for each misfit, unless it has a `naming`.
+/// Then it has the words that refuse each misfit, and NULL for all other rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    pub declaration: Declaration,
+    pub shreds: Vec<Shred>,
+    pub naming: Option<Naming>,
+}
+
+/// How a refusal names a column and a row.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Naming {
+    pub table: String,
+    pub column: String,
+    pub declared_type: String,
+    /// The primary key's columns, by their names.
+    pub key: Vec<(String, Vec<Shred>)>,
+    /// `_db`, and those of `_rowid` and `_lsn` that it takes to tell the row from others.
+    pub envelope: Vec<Envelope>,
+}
+
+impl Reading {
+    pub fn data_type(&self) -> DataType {
+        match self.naming {
+            None => self.declaration.of.data_type(),
+            Some(_) => DataType::Utf8View,
+        }
+    }
+
+    /// `typed` is the column's typed values, if they have been made already.
+    pub fn read(&self, batch: &RecordBatch, typed: Option<&ArrayRef>) -> Result<ArrayRef> {
+        let written = Written::of(batch, &self.shreds)?;
+        if let Some(typed) = typed.filter(|it| it.len() - it.null_count() == written.count()) {
+            return Ok(new_null_array(&DataType::Utf8View, typed.len()));
+        }
+        let values = written.values();
+        let typed = typed.cloned();
+        let typed = typed.unwrap_or_else(|| convert(self.declaration, values.iter().copied()));
+        let Some(naming) = &self.naming else { return Ok(typed) };
+        let key = naming.key.iter().map(|(_, shreds)| Written::of(batch, shreds));
+        let key = key.collect::<Result<Vec<_>>>()?;
+        let key = Vec::from_iter(key.iter().map(Written::values));
+        let mut refusals = StringViewBuilder::with_capacity(values.len());
+        for (row, value) in values.into_iter().enumerate() {
+            if value == ValueRef::Null || typed.is_valid(row) {
+                refusals.append_null();
+                continue;
+            }
+            let place = naming.place_of(batch, &key, row)?;
+            let Naming { table, column, declared_type, .. } = naming;
+            refusals.append_value(format!(
+                "the column {column} of {table} is {declared_type}, but {place} holds {}",
+                self.declaration.misfit(value, column)
+            ));
+        }
+        Ok(Arc::new(refusals.finish()))
+    }
+}
+
+impl Naming {
+    /// Has the scan read what it takes to name a row.
+    pub fn widen(&self, scan: &mut Scan) {
+        add_missing(&mut scan.envelope, self.envelope.iter().copied());
+        add_missing(&mut scan.shreds, self.key.iter().flat_map(|it| &it.1).copied());
+    }
+
+    fn place_of(&self, batch: &RecordBatch, key: &[Vec<ValueRef>], row: usize) -> Result<String> {
+        let of_key = self.key.iter().zip(key);
+        let mut parts =
+            Vec::from_iter(of_key.map(|((name, _), it)| format!("{name} = {}", quoted(it[row]))));
+        for column in self.envelope.iter().filter(|it| **it != Envelope::DbName) {
+            let number = stored(batch, column.name())?.as_primitive::<Int64Type>().value(row);
+            parts.push(format!("{} = {number}", column.name()));
+        }
+        let database = stored(batch, Envelope::DbName.name())?.as_string_view().value(row);
+        Ok(match parts.is_empty() {
+            true => format!("a row in the database {database}"),
+            false => format!("the row with {} in the database {database}", parts.join(" and ")),
+        })
+    }
+}
+
+impl Declaration {
+    /// Quotes a value that doesn't fit, and says what can be done about it.
+    pub fn misfit(self, value: ValueRef<'_>, column: &str) -> String {
+        let lacks_unit = self.of.is_time()
+            && self.unit.is_none()
+            && matches!(value, ValueRef::Integer(_) | ValueRef::Real(_));
+        let remedy = match lacks_unit {
+            true => {
+                "whose unit the app has not stated. Publish a migration with PRAGMA time_unit = \
+                 'milliseconds', or 'seconds'"
+            }
+            false => "which doesn't fit that type. Mend the row",
+        };
+        format!(
+            "{}, {remedy}. Or read each value as it was written with as_written({column}), or leave \
+             such rows out with WHERE fits({column})",
+            quoted(value)
+        )
+    }
+
+    /// Whether each value of an array of any stored type fits.
+    pub fn fitting(self, values: &Cells) -> (ArrayRef, BooleanArray) {
+        let typed = convert(self, values.iter());
+        let fits = |(row, value)| Some(value == ValueRef::Null || typed.is_valid(row));
+        let fitting = values.iter().enumerate().map(fits).collect();
+        (typed, fitting)
+    }
+}
+
+/// As SQL spells it.
+fn quoted(value: ValueRef<'_>) -> String {
+    let spelled = match value {
+        ValueRef::Text(bytes) if str::from_utf8(bytes).is_err() => text_of(ValueRef::Blob(bytes)),
+        other => text_of(other),
+    };
+    let spelled = spelled.unwrap_or("NULL".into());
+    let short: String = spelled.chars().take(QUOTED_CHARS).collect();
+    let rest = if short.len() < spelled.len() { "…" } else { "" };
+    match value {
+        ValueRef::Text(_) | ValueRef::Blob(_) => literal(&(short.replace('\0', "\\0") + rest)),
+        _ => short,
+    }
+}
