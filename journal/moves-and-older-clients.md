@@ -46,9 +46,12 @@ An independent tester, which was a model, found the first six.
 - **That a contract needs no cluster version.** It stores nothing new, but a node of 0.4.1 doesn't fire its triggers.
 - **That the order of former triggers doesn't matter.** SQLite fires the newest first, and a later table's insert trigger copies `new.cents`
   before the former one has filled it. They now come before the newest version's in the schema.
-- **That `REPLACE` should keep every hidden column.** It kept a stale `cents`, so `WHEN new.cents IS NULL` never fired.
+- **That `REPLACE` should keep every hidden column.** It kept a stale `cents`, so `WHEN new.cents IS NULL` never fired. The first cure, never
+  keeping a column that triggers set, wiped values that they set only sometimes. It is now kept unless the `REPLACE` changes its inputs.
+- **That passing back concerns only clients.** A later migration fires no dropped trigger, and older clients saved stale rows over its work. It is refused.
 - **That every refusal belongs at publishing.** Hardly any trigger passes on a change of primary key, so that write fails instead.
-- The seeded generator found that a table which is split and later merged made the splitting trigger look replaced.
+- The seeded generator found that a table which is split and later merged made the splitting trigger look replaced. Its one other failure was its
+  own: a splitting trigger deleted from both heirs, and so reached a row that the model counted as abandoned.
 
 ## What stays open
 

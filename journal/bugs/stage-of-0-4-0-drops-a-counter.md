@@ -6,6 +6,5 @@
 - **Built, and thrown away:** The upgrade left the table's row in `sqlite_sequence`, and the withdrawal took it up again. That passed the case. But without `AUTOINCREMENT` nothing
   reads or raises the row. While the stage stood, an older client got the used ids 2 and 3, then 4 and 5, and deleted them. After the withdrawal it got 4 again. The try also gave a stored
   plan other results than 0.4.0 gives it, and did nothing for a database that had taken the stage under 0.4.0.
-- **Open:** Refusing the withdrawal takes one line, but the only way on would then be to release the version to all, so that every
-  database lost its counter. A real fix must bring the counter back from the past.
-- **Tests:** `wrong_withdrawal_of_a_stage_of_0_4_0_gives_used_ids_again`, which is expected to fail.
+- **Fix:** The withdrawal is refused. The stage can stay paused, or be released and followed by a version that brings `AUTOINCREMENT` back.
+- **Tests:** `wrong_withdrawal_of_a_stage_of_0_4_0_gives_used_ids_again`.

@@ -9,10 +9,10 @@
   differed. The step now leaves out the keys that the release inserts itself, which are read from a new database.
 - **Cost:** Staging or withdrawing such a release runs it once more on a new database.
 - **A copy of some rows** gets the step too. It runs the copy's own query again, and leaves out the keys which that gives, so an edited copy passes.
-- **Still open:** Rows that the copy would take count as the same, even if clients of the two versions added them separately. So do all rows of a copy
+- **Since then,** withdrawing a copy [needs `--abandon-writes`](../moves-and-older-clients.md). Under that option, rows that the copy would take count as the same, even if clients of the two versions added them separately. So do all rows of a copy
   that goes by way of another table, or computes its keys. Nothing records which rows were copied, and comparing values would fail each database that has edited one. A constant counts as
   the old row with its key, whatever it holds. There is no step if the constants' keys take over 100 kB or the new database can't be made, nor in
   withdrawals that are already stored.
 - **Tests:** `wrong_withdrawal_gives_children_to_the_old_tables_rows`, `a_withdrawal_gives_children_back_only_to_the_same_parents`,
   `a_withdrawal_knows_constants_by_all_columns_of_their_key` and `stop_withdrawal_of_a_refilled_lookup_table_strands_its_databases`.
-  `wrong_withdrawal_of_a_copied_parent_gives_children_to_other_rows` has such a copy. `wrong_withdrawal_mixes_up_parents_that_two_versions_added` is marked to fail.
+  `wrong_withdrawal_of_a_copied_parent_gives_children_to_other_rows` has such a copy. `wrong_withdrawal_mixes_up_parents_that_two_versions_added` meets that refusal.

@@ -143,15 +143,16 @@ class Story:
             copy += f" FROM {old.name} WHERE id % 2 = {kind};"
             insert = heir.insert("new.id", [it.decode("new.") for it in old.holders])
             inserts.append(f"{insert} WHERE new.id % 2 = {kind}")
-            deletes.append(f"DELETE FROM {heir.name} WHERE id = old.id")
+            deletes.append(f"DELETE FROM {heir.name} WHERE id = old.id AND id % 2 = {kind}")
         triggers = [
             (f"INSERT ON {old.name}", "; ".join(inserts)),
             (f"DELETE ON {old.name}", "; ".join(deletes)),
         ]
         for at, was in enumerate(old.holders):
             updates = (
-                f"UPDATE {it.name} SET {it.holders[at].assign(was.decode('new.'))} WHERE id = new.id"
-                for it in heirs.values()
+                f"UPDATE {it.name} SET {it.holders[at].assign(was.decode('new.'))} "
+                f"WHERE id = new.id AND id % 2 = {kind}"
+                for kind, it in heirs.items()
             )
             triggers.append(
                 (f"UPDATE OF {', '.join(was.columns)} ON {old.name}", "; ".join(updates))

@@ -64,6 +64,11 @@ impl Effects {
         self.statements.iter().any(|it| it.own.deletes.contains(&table))
     }
 
+    /// Whether it may add rows to the table, other than by a rebuild's copy.
+    pub(crate) fn inserts_into(&self, table: TableId) -> bool {
+        self.statements.iter().any(|it| !it.is_copy && it.all.inserts.contains(&table))
+    }
+
     /// Whether it may write to the table in any way.
     pub fn writes(&self, table: TableId) -> bool {
         self.statements.iter().any(|it| it.all.writes(table))

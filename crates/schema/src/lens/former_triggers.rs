@@ -5,7 +5,7 @@
 use super::Captured;
 use crate::App;
 use crate::departures::{Place, has};
-use crate::effects::{Access, Triggered, Write, table_of};
+use crate::effects::{Access, Effects, Triggered, Write, table_of};
 use crate::keys::may_drop;
 use crate::names::Names;
 use crate::plan::Plan;
@@ -95,6 +95,26 @@ impl FormerTriggers {
             }
         }
         Ok(found.into_iter().map(|it| it.0).filter(|it| !it.fired.is_empty()).collect())
+    }
+
+    /// The table of a trigger that passes writes back, and that a migration with these effects would fire.
+    pub fn missed_by(&self, effects: &Effects) -> Option<TableId> {
+        let mut back = self.fired.iter().map(|at| &self.all[*at]).filter(|_| self.is_earlier);
+        let would_fire = |it: &&LastTrigger| {
+            let table = it.stored.table;
+            let is_key =
+                |id| self.last.schema.table(table).is_some_and(|it| it.primary_key.contains(id));
+            match it.fired_by {
+                Write::Insert => effects.inserts_into(table),
+                Write::Update => it
+                    .access
+                    .reads
+                    .iter()
+                    .any(|(of, id)| *of == table && !is_key(id) && effects.sets(table, *id)),
+                Write::Delete => effects.deletes_from(table),
+            }
+        };
+        back.find(would_fire).map(|it| it.stored.table)
     }
 
     /// Their templates, with a mark for each name that the client spells otherwise.

@@ -1,11 +1,12 @@
 //! What an older client's writes do to the tables and columns that it can't see, by way of triggers.
 
 use super::{Captured, key_guards};
-use crate::departures::{Place, has};
+use crate::departures::has;
 use crate::effects::{Triggered, Write};
 use crate::names::{HIDDEN, Names};
 use crate::publish::bounded;
 use crate::sql::cause;
+use crate::sql::writes::Derived;
 use crate::storage::Storage;
 use crate::text::Entry;
 use crate::virtual_table::VirtualTable;
@@ -13,13 +14,13 @@ use rusqlite::Connection;
 use tidewater_model::schema::{Schema, Table};
 use tidewater_model::{Code, Result};
 
-/// The hidden columns that triggers keep up with the client's own. An insert's trigger may fill one
-/// only on some condition, so a `REPLACE` must not keep their values, or it would leave them stale.
-pub fn recomputed(
+/// The hidden columns that an update's triggers compute from the client's own, and that an insert's
+/// fill only while they are empty. Each comes with the client's name for its table.
+pub fn derived<'a>(
     entries: &[Entry],
     storage: &Storage,
-    schemas @ [newest, client]: [&Schema; 2],
-) -> Result<Vec<Place>> {
+    schemas @ [newest, client]: [&'a Schema; 2],
+) -> Result<Vec<(&'a str, Derived)>> {
     let may_have_one = |table: &&Table| {
         let column = format!("{HIDDEN}t{}_c", table.id);
         let triggers =
@@ -37,16 +38,30 @@ pub fn recomputed(
     let tables = captured(storage, schemas);
     let triggered = triggered(entries, newest, &tables)?;
     for table in suspects {
-        let is_value = |id| !table.primary_key.contains(&id);
-        let [inserted, updated] = [Write::Insert, Write::Update]
-            .map(|it| triggered.by(table, it, is_value).unwrap_or_default());
-        if table
-            .columns
-            .iter()
-            .any(|it| is_value(it.id) && updated.reads.contains(&(table.id, it.id)))
-        {
-            let both = inserted.updates.intersection(&updated.updates);
-            found.extend(both.filter(|it| it.0 == table.id && !has(client, **it)));
+        let by =
+            |write, column| triggered.by(table, write, |id| Some(id) == column).unwrap_or_default();
+        let (key, values): (Vec<_>, Vec<_>) =
+            table.columns.iter().partition(|it| table.primary_key.contains(&it.id));
+        let (inserted, updates) = (
+            by(Write::Insert, None),
+            Vec::from_iter(values.iter().map(|it| by(Write::Update, Some(it.id)))),
+        );
+        for hidden @ &(id, column) in inserted.updates.intersection(&inserted.reads) {
+            let stored = storage.table(id).and_then(|it| it.column(column));
+            let inputs = values.iter().zip(&updates).filter(|(it, update)| {
+                update.updates.contains(hidden) && update.reads.contains(&(id, it.id))
+            });
+            let inputs = Vec::from_iter(inputs.map(|it| it.0.name.clone()));
+            let starts_empty = id == table.id
+                && !has(client, *hidden)
+                && stored.is_some_and(|it| it.default.is_none());
+            if starts_empty && !inputs.is_empty() && !key.is_empty() {
+                let key = key.iter().map(|it| it.name.clone()).collect();
+                found.push((
+                    &*table.name,
+                    Derived { column: Names::default().column(id, column), inputs, key },
+                ));
+            }
         }
     }
     Ok(found)

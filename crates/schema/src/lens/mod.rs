@@ -19,7 +19,7 @@ pub(crate) mod trigger_views;
 mod withdrawn_checks;
 
 pub use captured::{Captured, CapturedColumn};
-pub(crate) use former_triggers::LastTriggers;
+pub(crate) use former_triggers::{FormerTriggers, LastTriggers};
 pub(crate) use strays::Stray;
 
 use crate::keys::LooseKey;
@@ -107,16 +107,13 @@ impl Lens {
         let schemas = [&newest.schema, &client.schema];
         let has_other_rules = app.returning_for([newest, client]).is_some()
             || entries.iter().any(|it| it.name.starts_with(FORMER_TRIGGER));
-        let recomputed = kept_up::recomputed(&entries, storage, schemas)?;
+        let derived = kept_up::derived(&entries, storage, schemas)?;
         let mut lens = Self {
             loose_keys: LooseKey::among(&dropped, storage, &client.schema),
             serves_clients: true,
             ..Self::with_entries(storage, schemas, client.version, entries, has_other_rules)
         };
-        for (table, column) in recomputed {
-            let name = client.schema.table(table).map_or("", |it| &it.name);
-            lens.differences.stop_keeping(name, &Names::default().column(table, column));
-        }
+        derived.into_iter().for_each(|(table, it)| lens.differences.add_derived(table, it));
         Ok(lens)
     }
 

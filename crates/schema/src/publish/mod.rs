@@ -222,6 +222,7 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
     };
     let mut app = with(&made);
     cascades::check(&app)?;
+    successors::check_passing_back(&app)?;
     if !migration.abandon_writes.is_empty() || !additions::moves_nothing(&events) {
         let abandoned = Vec::from_iter(successors::abandoned(&app, migration)?);
         if !abandoned.is_empty() {

@@ -7,7 +7,8 @@ use super::{Migration, Mistake};
 use crate::App;
 use crate::departures::{Departure, Place, has, is_among, name_of};
 use crate::effects::Write;
-use crate::lens::Stray;
+use crate::lens::{FormerTriggers, Stray};
+use crate::names::Names;
 use std::collections::BTreeSet;
 use tidewater_model::Version;
 use tidewater_model::schema::AppVersion;
@@ -86,6 +87,29 @@ fn refusal(strays: &[Stray], [newest, client]: [&AppVersion; 2]) -> Mistake {
         client.version.next(),
         options(&from)
     ))
+}
+
+/// Refuses a migration that writes to a copy whose writes are being passed back to a dropped original.
+/// It fires none of those triggers, so older clients would read stale rows and save them over its work.
+pub fn check_passing_back(app: &App) -> Result<(), Mistake> {
+    let Some(newest) = app.version(app.newest()).filter(|it| it.changes_rows()) else {
+        return Ok(());
+    };
+    let all = FormerTriggers::all(app, [&newest, &newest])?;
+    // The release that drops the original may copy it once more.
+    for former in all.iter().rev().filter(|it| it.last.version.next() < newest.version) {
+        if let Some(table) = former.missed_by(&*app.effects(newest.version)?) {
+            let last = former.last.version;
+            return Err(Mistake::new(format!(
+                "version {last} is live and would not see what this file writes to {}, since triggers \
+                 pass only clients' writes back to what it reads. Make the change as a client, or \
+                 publish with --retire-before {}",
+                Names::of(&former.last.schema).table(table),
+                last.next()
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Refuses to withdraw a release that made the copy of a move. Clients have written to that copy in

@@ -399,3 +399,39 @@ fn a_move_that_was_published_unchecked_fails_older_writes_until_they_are_abandon
         fleet.sql(1, stray);
     }
 }
+
+#[test]
+fn an_older_clients_replace_keeps_a_computed_column_unless_it_changes_the_inputs() {
+    let mut fleet = expanded();
+    let closing =
+        "WHEN new.title = 'done' BEGIN UPDATE jobs SET owner = NULL WHERE id = new.id; END;";
+    fleet.publish(&format!(
+        "ALTER TABLE jobs ADD owner; CREATE TRIGGER a AFTER INSERT ON jobs {closing}
+         CREATE TRIGGER b AFTER UPDATE OF title ON jobs {closing}"
+    ));
+    fleet.sql(3, "UPDATE jobs SET cents = 550, owner = 'Ann'");
+    for (rows, expected) in [
+        ("(1, 'open', 5, NULL)", "550|'Ann'"),
+        ("(1, 'open', '5', NULL), (2, 'new', 1, NULL)", "550|'Ann' 100|NULL"),
+        ("(1, 'held', NULL, NULL)", "NULL|'Ann' 100|NULL"),
+    ] {
+        fleet.sql(1, &format!("REPLACE INTO jobs VALUES {rows}"));
+        assert_eq!(fleet.sql(3, "SELECT cents, owner FROM jobs"), expected, "{rows}");
+    }
+}
+
+#[test]
+fn a_migration_may_not_write_what_clients_pass_back() {
+    for sql in [
+        "UPDATE tasks SET cents = 0",
+        "INSERT INTO tasks(title) VALUES ('Seed')",
+        "DELETE FROM tasks",
+    ] {
+        let mut fleet = Fleet::new(JOBS);
+        fleet.publish(BOTH_WAYS);
+        fleet.publish(DROP_JOBS);
+        fleet.publish("ALTER TABLE tasks ADD note; UPDATE tasks SET note = title");
+        assert!(fleet.refusal(sql).contains("--retire-before 3"), "{sql}");
+        fleet.try_publish(sql, Some(3)).unwrap();
+    }
+}
