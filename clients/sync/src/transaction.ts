@@ -29,7 +29,7 @@ export abstract class Executor {
 export class Transaction extends Executor {
   private readonly file: File;
   private readonly queue = new Queue();
-  private ended?: SyncError;
+  private ended?: Error;
 
   private constructor(file: File) {
     super();
@@ -69,9 +69,12 @@ export class Transaction extends Executor {
         return await run(this.file, sql, params);
       } catch (cause) {
         // `OR ROLLBACK` or a full disk ends the transaction, which takes the mode back too.
-        const mode = await this.file.value("SELECT mode FROM _tidewater_state").catch(() => null);
         const message = `SQLite rolled this transaction back: ${messageOf(cause)}`;
-        if (mode !== Mode.Capture) this.ended = new SyncError("ROLLED_BACK", message, { cause });
+        const rollback = new SyncError("ROLLED_BACK", message, { cause });
+        this.ended = await this.file.value("SELECT mode FROM _tidewater_state").then(
+          (mode) => (mode === Mode.Capture ? undefined : rollback),
+          (failure) => failure,
+        );
         throw cause;
       }
     });
