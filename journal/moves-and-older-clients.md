@@ -47,7 +47,8 @@ An independent tester, which was a model, found the first six.
 - **That the order of former triggers doesn't matter.** SQLite fires the newest first, and a later table's insert trigger copies `new.cents`
   before the former one has filled it. They now come before the newest version's in the schema.
 - **That `REPLACE` should keep every hidden column.** It kept a stale `cents`, so `WHEN new.cents IS NULL` never fired. The first cure, never
-  keeping a column that triggers set, wiped values that they set only sometimes. It is now kept unless the `REPLACE` changes its inputs.
+  keeping a column that triggers set, wiped values that they set only sometimes. It is now kept unless the `REPLACE` changes its inputs, and the
+  insert's trigger is sure to fill it again.
 - **That passing back concerns only clients.** A later migration fires no dropped trigger, and older clients saved stale rows over its work. It is refused.
 - **That every refusal belongs at publishing.** Hardly any trigger passes on a change of primary key, so that write fails instead.
 - The seeded generator found that a table which is split and later merged made the splitting trigger look replaced. Its one other failure was its
@@ -57,6 +58,7 @@ An independent tester, which was a model, found the first six.
 
 - A copy with no triggers is a snapshot, as in SQLite. If a later release drops the original and retires the older versions, what they wrote
   in between is dropped without a refusal. No live version can write then, and the manual says to copy again.
+- A second copy closes such a gap only if it takes every row, and `WHERE cents IS NULL` doesn't. Publishing can't tell the two apart.
 - What a trigger's `WHEN` or `WHERE` lets through is not judged. A trigger that uses a view which the older version lacks passes nothing on.
 - With `--abandon-writes`, a withdrawal can give a child to another row with its parent's key. The design would have deleted `copied_keys` and
   `seeded_keys` and tested nothing under that option. They stay, as they still catch a filtered copy, and a table of constants needs no option.

@@ -62,7 +62,7 @@ impl App {
                 if !is_dropped && successors.is_empty() && namesake.is_none() {
                     continue;
                 }
-                let (mut heirs, copied_in) = tracer.heirs(from, client.version)?;
+                let (mut heirs, copied_in) = tracer.heirs(from, client)?;
                 heirs.retain(|it, _| {
                     is_dropped || successors.contains(&it.0) || Some(*it) == namesake
                 });
@@ -132,16 +132,21 @@ struct Tracer<'a> {
 }
 
 impl Tracer<'_> {
-    /// Where the releases after this version take a column's values. A copy that is dropped in its
+    /// Where the releases after the client's take a column's values. A copy that is dropped in its
     /// turn passes them on. One that stays is an ordinary column, whatever is later computed from it.
     /// It also gives the last release that copies from the column itself.
-    fn heirs(&mut self, from: Place, after: Version) -> Result<(Heirs, Version)> {
-        let mut copied_in = after;
+    fn heirs(&mut self, from: Place, client: &AppVersion) -> Result<(Heirs, Version)> {
+        let mut copied_in = client.version;
         let (mut heirs, mut holders) = (Heirs::new(), Heirs::from([(from, true)]));
-        for version in self.releases.clone().into_iter().filter(|it| *it > after) {
+        for version in self.releases.clone().into_iter().filter(|it| *it > client.version) {
             let effects = self.app.effects(version)?;
             for (holder, is_sure) in holders.clone() {
-                for (copy, is_known) in self.copies(version, &effects, holder)? {
+                let copies = self.copies(version, &effects, holder)?;
+                // It is moving to a new place, so what earlier releases set from it in old ones were repairs.
+                if holder == from && copies.keys().any(|it| !has(&client.schema, *it)) {
+                    heirs.retain(|it, _| !has(&client.schema, *it));
+                }
+                for (copy, is_known) in copies {
                     let found = if has(self.newest, copy) { &mut heirs } else { &mut holders };
                     *found.entry(copy).or_default() |= is_sure && is_known;
                     copied_in = if holder == from { version } else { copied_in };

@@ -64,9 +64,9 @@ impl Effects {
         self.statements.iter().any(|it| it.own.deletes.contains(&table))
     }
 
-    /// Whether it may add rows to the table, other than by a rebuild's copy.
-    pub(crate) fn inserts_into(&self, table: TableId) -> bool {
-        self.statements.iter().any(|it| !it.is_copy && it.all.inserts.contains(&table))
+    /// What each of its statements does, but for rebuilds' copies.
+    pub(crate) fn changes(&self) -> impl Iterator<Item = &Access> {
+        self.statements.iter().filter(|it| !it.is_copy).map(|it| &it.all)
     }
 
     /// Whether it may write to the table in any way.

@@ -15,7 +15,7 @@ use crate::storage::{Storage, StoredTrigger};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Object, ObjectKind, Schema};
-use tidewater_model::{Code, Result, TableId, Version};
+use tidewater_model::{Code, ColumnId, Result, TableId, Version};
 
 /// A trigger of one version that uses something which the next drops.
 #[derive(Debug)]
@@ -102,17 +102,22 @@ impl FormerTriggers {
         let mut back = self.fired.iter().map(|at| &self.all[*at]).filter(|_| self.is_earlier);
         let would_fire = |it: &&LastTrigger| {
             let table = it.stored.table;
-            let is_key =
-                |id| self.last.schema.table(table).is_some_and(|it| it.primary_key.contains(id));
-            match it.fired_by {
-                Write::Insert => effects.inserts_into(table),
-                Write::Update => it
-                    .access
-                    .reads
-                    .iter()
-                    .any(|(of, id)| *of == table && !is_key(id) && effects.sets(table, *id)),
-                Write::Delete => effects.deletes_from(table),
-            }
+            let is_key = |id: &ColumnId| {
+                self.last.schema.table(table).is_some_and(|it| it.primary_key.contains(id))
+            };
+            // A statement that copies the original once more leaves the two in step.
+            let uses_original =
+                |change: &Access| it.writes.iter().any(|place| change.reads.contains(place));
+            effects.changes().filter(|change| !uses_original(change)).any(|change| {
+                match it.fired_by {
+                    Write::Insert => change.inserts.contains(&table),
+                    Write::Update => change
+                        .updates
+                        .intersection(&it.access.reads)
+                        .any(|set| set.0 == table && !is_key(&set.1)),
+                    Write::Delete => change.deletes.contains(&table),
+                }
+            })
         };
         back.find(would_fire).map(|it| it.stored.table)
     }

@@ -5,13 +5,13 @@ use crate::departures::has;
 use crate::effects::{Triggered, Write};
 use crate::names::{HIDDEN, Names};
 use crate::publish::bounded;
-use crate::sql::cause;
 use crate::sql::writes::Derived;
+use crate::sql::{Tokens, cause};
 use crate::storage::Storage;
 use crate::text::Entry;
 use crate::virtual_table::VirtualTable;
 use rusqlite::Connection;
-use tidewater_model::schema::{Schema, Table};
+use tidewater_model::schema::{Column, Schema, Table};
 use tidewater_model::{Code, Result};
 
 /// The hidden columns that an update's triggers compute from the client's own, and that an insert's
@@ -55,16 +55,38 @@ pub fn derived<'a>(
             let starts_empty = id == table.id
                 && !has(client, *hidden)
                 && stored.is_some_and(|it| it.default.is_none());
-            if starts_empty && !inputs.is_empty() && !key.is_empty() {
+            let name = Names::default().column(id, column);
+            let mut triggers =
+                entries.iter().filter(|it| it.kind == "trigger" && it.table_name == table.name);
+            let is_refilled = triggers.any(|it| always_fills(&it.sql, &name, &values));
+            if starts_empty && is_refilled && !inputs.is_empty() && !key.is_empty() {
                 let key = key.iter().map(|it| it.name.clone()).collect();
-                found.push((
-                    &*table.name,
-                    Derived { column: Names::default().column(id, column), inputs, key },
-                ));
+                found.push((&*table.name, Derived { column: name, inputs, key }));
             }
         }
     }
     Ok(found)
+}
+
+/// Whether an insert's trigger sets a column, and its conditions ask no more of the client's `values`
+/// than that they aren't NULL.
+fn always_fills(trigger: &str, column: &str, values: &[&Column]) -> bool {
+    let tokens = Tokens::new(trigger);
+    let sets = |at| {
+        tokens.names(at, column) && tokens.follows(at, &["SET", ","]) && tokens.is(at + 1, "=")
+    };
+    let when = tokens.until(0, |at| tokens.is(at, "WHEN")).end
+        ..tokens.until(0, |at| tokens.is(at, "BEGIN")).end;
+    let filters = tokens.all().filter(|at| tokens.is(*at, "WHERE"));
+    let filters = filters.flat_map(|at| tokens.until(at, |at| tokens.is(at, ";")));
+    let is_not_null = |at: usize| {
+        [&["NOTNULL"][..], &["IS", "NOT", "NULL"], &["NOT", "NULL"]]
+            .iter()
+            .any(|it| tokens.eat(&mut (at + 1), it))
+    };
+    let mut tested =
+        when.chain(filters).filter(|at| values.iter().any(|it| tokens.names(*at, &it.name)));
+    Write::firing(trigger) == Write::Insert && tokens.all().any(sets) && tested.all(is_not_null)
 }
 
 /// `tables` are the client's, as [`captured`] gives them.

@@ -55,7 +55,8 @@ impl Stray {
         }
         let Some(first) = moves.iter().map(|it| it.copied_in).min() else { return Ok(strays) };
         let mut triggers = None;
-        for version in app.between(first, previous.version) {
+        // Databases may have taken writes under a version that was withdrawn since.
+        for version in (first.0..newest.version.0).filter_map(|it| app.version(Version(it))) {
             let had = triggers.replace(Plan::storage_of(&version)?.triggers);
             if had == triggers && moves.iter().all(|it| it.copied_in != version.version) {
                 continue;

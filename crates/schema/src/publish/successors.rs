@@ -50,7 +50,7 @@ pub fn abandoned(app: &App, migration: &Migration) -> Result<BTreeSet<Place>, Mi
             let name = name_of(&client.schema, stray.from, stray.with_table).unwrap_or_default();
             return Err(Mistake::new(format!(
                 "the copy of {name} may lack writes of version {}, since version {version} had no \
-                 trigger to pass on its {}s. Copy it again in this file, or publish with \
+                 trigger to pass on its {}s. Copy every row again in this file, or publish with \
                  --abandon-writes {name}",
                 client.version,
                 stray.write.keyword().to_ascii_lowercase()
@@ -96,8 +96,7 @@ pub fn check_passing_back(app: &App) -> Result<(), Mistake> {
         return Ok(());
     };
     let all = FormerTriggers::all(app, [&newest, &newest])?;
-    // The release that drops the original may copy it once more.
-    for former in all.iter().rev().filter(|it| it.last.version.next() < newest.version) {
+    for former in all.iter().rev() {
         if let Some(table) = former.missed_by(&*app.effects(newest.version)?) {
             let last = former.last.version;
             return Err(Mistake::new(format!(

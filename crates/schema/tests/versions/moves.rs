@@ -309,7 +309,7 @@ fn triggers_that_came_after_the_copy_need_another_copy() {
     fleet.publish(CONVERT);
     fleet.sql(1, "INSERT INTO jobs(id, price) VALUES (1, 5)");
     fleet.publish(&keeping_up("price", "cents", 100).concat());
-    assert!(fleet.refusal(&contract("price", "cents")).contains("Copy it again"));
+    assert!(fleet.refusal(&contract("price", "cents")).contains("Copy every row again"));
     fleet.publish(&format!("UPDATE jobs SET cents = price * 100; {}", contract("price", "cents")));
     assert_eq!(fleet.sql(4, "SELECT cents FROM jobs"), "500");
 }
@@ -429,9 +429,40 @@ fn a_migration_may_not_write_what_clients_pass_back() {
     ] {
         let mut fleet = Fleet::new(JOBS);
         fleet.publish(BOTH_WAYS);
-        fleet.publish(DROP_JOBS);
+        assert!(fleet.refusal(&format!("{DROP_JOBS} {sql}")).contains("would not see"), "{sql}");
+        fleet.publish(&format!("UPDATE tasks SET cents = (SELECT price * 100 FROM jobs WHERE id = tasks.id); {DROP_JOBS}"));
         fleet.publish("ALTER TABLE tasks ADD note; UPDATE tasks SET note = title");
         assert!(fleet.refusal(sql).contains("--retire-before 3"), "{sql}");
         fleet.try_publish(sql, Some(3)).unwrap();
     }
+}
+
+#[test]
+fn a_replace_keeps_a_column_that_its_trigger_might_not_fill_again() {
+    let mut fleet = Fleet::new(JOBS);
+    let body = "WHEN new.title = 'done' AND new.day IS NULL BEGIN UPDATE jobs SET day = 7 WHERE id = new.id; END;";
+    fleet.publish(&format!(
+        "ALTER TABLE jobs ADD day; CREATE TRIGGER a AFTER INSERT ON jobs {body}
+         CREATE TRIGGER b AFTER UPDATE OF title ON jobs {body}"
+    ));
+    for title in ["done", "billed"] {
+        fleet.sql(1, &format!("REPLACE INTO jobs(id, title) VALUES (1, '{title}')"));
+        assert_eq!(fleet.sql(2, "SELECT day FROM jobs"), "7");
+    }
+}
+
+#[test]
+fn a_withdrawn_release_without_the_triggers_leaves_a_gap() {
+    let mut fleet = expanded();
+    fleet.publish("DROP TRIGGER set_cents");
+    fleet.app = withdraw(&fleet.app, Timestamp::default(), &[]).unwrap();
+    assert!(fleet.refusal(&contract("price", "cents")).contains("version 3 had no trigger"));
+}
+
+#[test]
+fn an_earlier_repair_is_no_part_of_a_move() {
+    let mut fleet = Fleet::new(JOBS);
+    fleet.publish("UPDATE jobs SET title = 'free' WHERE price = 0");
+    fleet.publish(&(CONVERT.to_owned() + &keeping_up("price", "cents", 100).concat()));
+    fleet.publish(&contract("price", "cents"));
 }
