@@ -42,7 +42,11 @@ What went wrong on the way:
 - A check in a `WHERE` would be pushed beneath the joins. So such a condition is split: the first half lets misfits through and is pushed down, and the second
   stays above the joins and checks those that are left.
 
-A join's keys are checked for every row of their table that passes that table's own conditions, since a hash join can't take "perhaps equal".
+A join's keys are checked for every row of their table that passes that table's own conditions, since a hash join can't take "perhaps equal". That alone still
+depended on the files: a join whose first side is empty never reads its second, and the sizes of the files decide which is first. So a join that checks for misfits now reads both to their ends.
+
+SQLite reports `BLOB` as the type of a view's column that repeats an untyped one, and so every such view was refused at first. A view's column now takes the declaration of the column that it
+repeats, which is found by giving each column of a scratch copy its own ids for a type.
 
 A seeded test puts a misfit into random queries. Each must be refused, or give SQLite's answer both with NULL and with another value in its place.
 

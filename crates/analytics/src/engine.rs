@@ -1,7 +1,7 @@
 //! Runs queries on threads of their own, at low priority and within a memory limit, so that they
 //! can't starve ingest. Dropping an [`Answer`] cancels its query.
 
-use crate::declared::refuse_misfits;
+use crate::declared::{is_misfit, refuse_misfits};
 use crate::erasures::Scanned;
 use crate::errors::{crashed, for_user, from_lake};
 use crate::memory::{QueryMemory, text_too_large};
@@ -226,7 +226,8 @@ impl Engine {
         {
             match output.plan_and_stream(planned, &session).await {
                 Ok(()) => return Ok(()),
-                Err(error) if error == compacted_away() => {}
+                // A misfit's refusal quotes a tenant's value, which must not reach the log.
+                Err(error) if error == compacted_away() || is_misfit(&error) => {}
                 Err(error) => tracing::info!(%error, "a spread query failed, and runs again here"),
             }
             metrics::counter!("tidewater_query_reruns_total").increment(1);

@@ -11,10 +11,12 @@ SCHEMA = """
 CREATE TABLE bills(id INTEGER PRIMARY KEY, client TEXT, amount DECIMAL(12,2), n INTEGER, paid BOOLEAN,
                    due DATE, half DECIMAL(12,3) AS (amount / 2.0));
 CREATE TABLE clients(code TEXT PRIMARY KEY, kind TEXT, credit decimal, since datetime) WITHOUT ROWID;
-CREATE TABLE visits(tool TEXT, at DATETIME);
+CREATE TABLE visits(tool, at DATETIME);
 CREATE TABLE shifts(id INTEGER PRIMARY KEY, began integer, ended TIMESTAMP, day DATE);
 CREATE TABLE parts(id INTEGER PRIMARY KEY, cost TEXT, sold TEXT);
 CREATE VIEW open_bills AS SELECT id, amount, due FROM bills WHERE paid = 0;
+CREATE VIEW starts AS SELECT began, day, tool FROM shifts, visits WHERE tool = 'prisma';
+CREATE VIEW moments AS SELECT day FROM shifts UNION ALL SELECT began FROM shifts;
 """
 WRITES = {
     "acme": [
@@ -57,6 +59,8 @@ AFTER_THE_UNIT: dict[str, Expected] = {
     "SELECT count(*) FROM visits WHERE at = '2027-01-05T16:03:00+02:00'": [[6]],
     "SELECT began, ended, day FROM shifts": [[AT, AT, "2027-01-05"]],
     "SELECT due + 1, due - date '2027-01-01' FROM bills WHERE _db = 'acme' AND id = 1": [["2027-01-06", 4]],
+    "SELECT began, day, tool FROM starts": [[AT, "2027-01-05", "prisma"]],
+    "SELECT min(day) FROM moments": ("acme", "PRAGMA time_unit"),
     # Numbers.
     "SELECT sum(amount), sum(trunc(amount * 100)), sum(n), sum(paid) FROM bills WHERE id < 3": [[40.09, 4009, 6, 1]],
     "SELECT sum(credit) = 7.3 FROM clients": [[1]],
@@ -85,6 +89,9 @@ AFTER_THE_UNIT: dict[str, Expected] = {
     "SELECT count(*) FROM bills WHERE paid": ("id = 3", "holds 2"),
     "SELECT max(due) FROM bills": ("id = 3", "'2027-01-08 10:00'"),
     "SELECT since FROM clients": ("code = 'b'", "acme", "'soon'"),
+    "SELECT b.id FROM bills b JOIN shifts s ON b._db = s._db AND b.n = s.id WHERE s.id % 9 = 0": ("id = 3", "1.5"),
+    "SELECT b.id FROM shifts s JOIN bills b ON b.n = s.id WHERE s.id % 9 = 0": ("id = 3", "1.5"),
+    "SELECT 1 FROM (SELECT id FROM bills WHERE n > 0) b, shifts s WHERE s.id % 9 = 0": ("id = 3", "1.5"),
     # A query that doesn't.
     "SELECT count(*), max(client) FROM bills": [[5, "y"]],
     "SELECT sum(amount) FROM bills WHERE _db = 'acme'": [[39.99]],
@@ -130,7 +137,9 @@ with cluster("--lakes", 1) as c:
                 if (rows := c.lake("field", sql, snapshot)) != expected:
                     faults.append(f"{sql} gave {rows}")
             except Failure as failure:
-                has_words = isinstance(expected, tuple) and all(w in failure.message for w in expected)
+                has_words = isinstance(expected, tuple) and all(
+                    w in failure.message for w in expected
+                )
                 if not (has_words and failure.is_clear_refusal):
                     faults.append(f"{sql} got {failure}")
 

@@ -12,7 +12,9 @@ from nodes import ask_lake
 
 SCHEMA = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, done DATETIME, due DATE, hours INTEGER)"
 VALUES = "SELECT done, hours FROM jobs WHERE due = '2027-01-05' ORDER BY done"
-FILTER = "SELECT count(*) FROM jobs WHERE {} BETWEEN '2027-01-05T12:00:00Z' AND '2027-01-05T18:00:00Z'"
+FILTER = (
+    "SELECT count(*) FROM jobs WHERE {} BETWEEN '2027-01-05T12:00:00Z' AND '2027-01-05T18:00:00Z'"
+)
 
 
 def answer(c: Cluster, sql: str, at: int | None = None) -> Rows | str:

@@ -3,6 +3,7 @@
 # H5. Unlike `=`, SQLite's nullif converts nothing by a column's type. It does follow a collation.
 
 import os
+
 from harness import cluster, finish
 
 COLUMNS = {

@@ -44,7 +44,9 @@ with cluster("--lakes", 1) as c:
                 assert rows == [ROW], rows
         with duckdb_with("postgres_scanner", "httpfs", "avro", "iceberg") as duck:
             duck.execute(f"ATTACH '{postgres_url(c, 'field')}' AS pg (TYPE postgres, READ_ONLY)")
-            duck.execute(f"ATTACH '' AS lake (TYPE iceberg, ENDPOINT '{c.url}/iceberg', TOKEN '{c.token or 'none'}')")
+            duck.execute(
+                f"ATTACH '' AS lake (TYPE iceberg, ENDPOINT '{c.url}/iceberg', TOKEN '{c.token or 'none'}')"
+            )
             for table in f"pg.{name}", f"lake.field.{name}":
                 sql = f"SELECT {NAMES} FROM {table} WHERE id = 2 AND paid AND amount > 19.99 AND done > '2027-01-05'"
                 types = ", ".join(it[1] for it in duck.execute(f"DESCRIBE {sql}").fetchall())
@@ -67,7 +69,9 @@ with cluster("--lakes", 1) as c:
     c.publish("field", 1, "".join(f"CREATE TABLE {name}({COLUMNS});" for name in SIZES))
     c.create("acme", "field")
     for name, size in SIZES.items():
-        numbers = f"WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < {size})"
+        numbers = (
+            f"WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < {size})"
+        )
         values = "i, iif(i = 2, 20, i + 0.25), i, 1, '2027-01-05', '2027-01-05T14:03:00.000Z', 0.5"
         c.rows("acme", f"{numbers} INSERT INTO {name} SELECT {values} FROM s")
     settle_iceberg(c, "field")
@@ -81,6 +85,10 @@ with cluster("--lakes", 1) as c:
     shown()
     for name in SIZES:
         check_types(name)
-        expected = {"amount_real": (None, 1.005), "n_text": (None, ""), "done_integer": (None, 1799157780)}
+        expected = {
+            "amount_real": (None, 1.005),
+            "n_text": (None, ""),
+            "done_integer": (None, 1799157780),
+        }
         assert strays(name) == expected, strays(name)
     finish(True, "every client got the declared types")

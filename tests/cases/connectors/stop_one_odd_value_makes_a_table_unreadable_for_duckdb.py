@@ -5,6 +5,7 @@
 # text to a DuckDB that attached afterwards. The control writes NULL.
 
 import os
+
 from connectors_kit import CONTROL, duckdb_with, need, postgres_url, settle
 from harness import cluster, finish
 

@@ -7,9 +7,7 @@
 from connectors_kit import CONTROL, duckdb_with, postgres_url, settle
 from harness import cluster, finish
 
-COLUMNS = (
-    "cost REAL, score REAL, opened REAL" if CONTROL else "cost INTEGER, score, opened EPOCH"
-)
+COLUMNS = "cost REAL, score REAL, opened REAL" if CONTROL else "cost INTEGER, score, opened EPOCH"
 SQL = "SELECT max(cost), max(score), max(opened) FROM jobs"
 duck = duckdb_with("postgres_scanner")
 

@@ -7,6 +7,7 @@ So `json_extract(details, '$.cost') > $1` finds no row. Likewise `true` finds no
 # the old numbers of a column that is now text are compared by their spelling.
 
 import os
+
 from connectors_kit import need, postgres_url, settle
 from harness import cluster, finish
 

@@ -14,7 +14,7 @@ mod views;
 pub use classes::{ClassesHeld, held_by};
 pub use generated::{Generator, virtual_columns};
 pub use scratch::add_missing;
-pub use views::{AppView, ViewQuery, describe_views, sources_of_view};
+pub use views::{AppView, ViewQuery, describe_views, origins_in_view, tables_of_view};
 
 use crate::tables::{Reader, SharedScan};
 use datafusion::arrow::array::RecordBatch;

@@ -69,10 +69,40 @@ fn tables_under<'a>(schema: &'a Schema, views: &[&Object]) -> Vec<&'a Table> {
     schema.tables.iter().filter(|table| !table.shadow && is_named(views, &table.name)).collect()
 }
 
-/// The tables that a view may read, and whether it may put the rows of several selects together.
-pub fn sources_of_view<'a>(schema: &'a Schema, name: &str) -> (Vec<&'a Table>, bool) {
+/// The tables that a view may read.
+pub fn tables_of_view<'a>(schema: &'a Schema, name: &str) -> Vec<&'a Table> {
+    tables_under(schema, &views_under(schema, name))
+}
+
+/// For each of a view's columns, the table's column that it repeats, if it does. The result is `None`
+/// if that can't be told, as for a view that puts the rows of several selects together.
+pub fn origins_in_view(schema: &Schema, name: &str) -> Option<Vec<Option<(TableId, ColumnId)>>> {
     let views = views_under(schema, name);
-    (tables_under(schema, &views), ["UNION", "VALUES"].iter().any(|word| is_named(&views, word)))
+    if ["UNION", "VALUES"].iter().any(|word| is_named(&views, word)) {
+        return None;
+    }
+    // SQLite tells only the type of the column that is repeated, so each gets its ids for a type.
+    let mut connection = scratch::open(None).ok()?;
+    connection.progress_handler(STEPS_TO_DESCRIBE, Some(|| true)).ok()?;
+    let tables = tables_under(schema, &views);
+    let marked = tables.iter().map(|table| {
+        let column = |it: &Column| format!("{} id_{}_{}", quote(&it.name), table.id.0, it.id.0);
+        format!(
+            "CREATE TABLE {} ({})",
+            quote(&table.name),
+            commas(table.columns.iter().map(column))
+        )
+    });
+    let indexes = indexes_on(schema, &tables).into_iter().chain(views.iter().copied());
+    for sql in marked.chain(indexes.map(|object| object.sql.clone())) {
+        connection.execute(&sql, []).ok()?;
+    }
+    let origin = |marked: String| {
+        let (table, column) = marked.strip_prefix("id_")?.split_once('_')?;
+        Some((TableId(table.parse().ok()?), ColumnId(column.parse().ok()?)))
+    };
+    let mut about = connection.prepare("SELECT type FROM pragma_table_info(?)").ok()?;
+    about.query_map([name], |row| row.get(0).map(origin)).ok()?.map(Result::ok).collect()
 }
 
 fn indexes_on<'a>(schema: &'a Schema, tables: &[&Table]) -> Vec<&'a Object> {

@@ -1,7 +1,7 @@
 //! Which of an app's columns have a declared type, at one version.
 
 use super::{Declaration, DeclaredType};
-use crate::computed::{AppView, sources_of_view};
+use crate::computed::{AppView, origins_in_view, tables_of_view};
 use std::collections::{BTreeMap, HashSet};
 use tidewater_lake::App;
 use tidewater_model::schema::Table;
@@ -44,9 +44,13 @@ impl Declarations {
             }
         }
         for view in views.iter().filter_map(|view| view.table.as_ref().ok()) {
-            let (tables, is_compound) = sources_of_view(schema, &view.name);
-            for column in &view.columns {
-                let found = of_views_column(&all, &tables, is_compound, &column.declared_type);
+            let (origins, tables) =
+                (origins_in_view(schema, &view.name), tables_of_view(schema, &view.name));
+            for (place, column) in view.columns.iter().enumerate() {
+                let found = match origins.as_ref().and_then(|it| it.get(place)) {
+                    Some(origin) => origin.and_then(|it| all.get(&it).copied()),
+                    None => of_compounds_column(&all, &tables, &column.declared_type),
+                };
                 all.extend(found.map(|it| ((view.id, column.id), it)));
             }
         }
@@ -63,25 +67,22 @@ impl Declarations {
     }
 }
 
-/// SQLite gives a view's column the declaration of the column that it repeats, but doesn't say which
-/// one that is. So it has a unit only if all the columns that it could repeat agree on that.
-fn of_views_column(
+/// SQLite gives a compound's column the declaration of one arm. Other arms may rightly give other
+/// storage classes, so only a type that isn't one of those counts. A time has a unit only if all the
+/// times in the view's tables agree on it.
+fn of_compounds_column(
     known: &BTreeMap<(TableId, ColumnId), DeclaredColumn>,
     tables: &[&Table],
-    is_compound: bool,
     declared: &str,
 ) -> Option<DeclaredColumn> {
-    // A compound's other arms may rightly give other classes than its declaration's.
-    let of = DeclaredType::of(declared).filter(|it| !is_compound || it.own_class().is_none())?;
-    let columns =
-        tables.iter().flat_map(|table| table.columns.iter().map(move |it| (table.id, it)));
-    let alike = columns.filter(|(_, it)| {
-        let own = DeclaredType::of(&it.declared_type);
-        own == Some(of) || (is_compound && of.is_time() && own.is_some_and(DeclaredType::is_time))
-    });
-    let alike = Vec::from_iter(alike.filter_map(|(table, it)| known.get(&(table, it.id))));
+    let of = DeclaredType::of(declared).filter(|it| it.own_class().is_none())?;
+    let ids = tables.iter().flat_map(|table| table.columns.iter().map(|it| (table.id, it.id)));
+    let is_alike = |it: DeclaredType| it == of || (it.is_time() && of.is_time());
+    let alike = Vec::from_iter(
+        ids.filter_map(|id| known.get(&id)).filter(|it| is_alike(it.declaration.of)),
+    );
     let units = HashSet::<_>::from_iter(alike.iter().map(|it| it.declaration.unit));
-    let unit = units.iter().next().copied().flatten().filter(|_| units.len() == 1 && of.is_time());
+    let unit = units.iter().next().copied().flatten().filter(|_| units.len() == 1);
     let is_retyped = alike.iter().any(|it| it.is_retyped);
     Some(DeclaredColumn { declaration: Declaration { of, unit }, is_retyped })
 }

@@ -18,7 +18,9 @@ const ROUNDING_ERROR: f64 = 1e-8;
 /// A large real has a larger error, up to this share.
 const MOST_ROUNDING_ERROR: f64 = 1e-3;
 /// The digits that a numeric with no fixed scale has room for, before the point.
-const FREE_DIGITS: i64 = 30;
+const FREE_DIGITS: i32 = 30;
+/// No type has room for more, and work on them grows with the square of their count.
+const MOST_DIGITS: usize = 400;
 /// The start of 1970 as a Julian day, in milliseconds.
 const JULIAN_EPOCH_MILLIS: i128 = 210_866_760_000_000;
 
@@ -67,6 +69,7 @@ fn number(value: ValueRef<'_>) -> Option<ValueRef<'_>> {
 fn integer(value: ValueRef<'_>) -> Option<i64> {
     match number(value)? {
         ValueRef::Integer(n) => Some(n),
+        _ if let ValueRef::Text(text) = value => exact_digits(text, 0)?.to_i128()?.try_into().ok(),
         ValueRef::Real(x) if x.fract() == 0.0 => i64::try_from(x as i128).ok(),
         _ => None,
     }
@@ -119,6 +122,9 @@ fn scaled(value: ValueRef<'_>, scale: u8) -> Option<i128> {
     let one = 10i128.pow(scale.into());
     let x = match number(value)? {
         ValueRef::Integer(n) => return Some(i128::from(n) * one),
+        _ if let ValueRef::Text(text) = value => {
+            return exact_digits(text, scale.into())?.to_i128();
+        }
         ValueRef::Real(x) => x,
         _ => return None,
     };
@@ -128,23 +134,32 @@ fn scaled(value: ValueRef<'_>, scale: u8) -> Option<i128> {
     if units.abs() < 1e12 {
         return ((units - units.round()).abs() <= allowed).then(|| units.round() as i128);
     }
-    exact_digits(x, scale.into())?.to_i128()
+    exact_digits(format!("{x:e}").as_bytes(), scale.into())?.to_i128()
 }
 
 fn free_numeric(value: ValueRef<'_>) -> Option<i256> {
     match number(value)? {
         ValueRef::Integer(n) => i256::from(n).checked_mul(10i128.pow(FREE_SCALE as u32).into()),
-        ValueRef::Real(x) if x.abs() < 10f64.powi(FREE_DIGITS as i32) => {
-            exact_digits(x, FREE_SCALE.into())
+        ValueRef::Real(x) if x.abs() >= 10f64.powi(FREE_DIGITS) => None,
+        _ if let ValueRef::Text(text) = value => exact_digits(text, FREE_SCALE.into()),
+        // No two numbers of 15 digits are the same double, so these are its shortest digits.
+        ValueRef::Real(x) if x.abs() < 1e9 && (x * 1e6).round() / 1e6 == x => {
+            i256::from((x * 1e6).round() as i64)
+                .checked_mul(10i128.pow(FREE_SCALE as u32 - 6).into())
         }
+        ValueRef::Real(x) => exact_digits(format!("{x:e}").as_bytes(), FREE_SCALE.into()),
         _ => None,
     }
 }
 
-/// The shortest digits that read as this real, in units of the last of `scale` places.
-fn exact_digits(x: f64, scale: i64) -> Option<i256> {
-    let shortest: BigDecimal = format!("{x:e}").parse().ok()?;
-    let fitted = Some(shortest.with_scale(scale)).filter(|it| *it == shortest)?;
+/// The number that the text spells, in units of the last of `scale` places.
+fn exact_digits(text: &[u8], scale: i64) -> Option<i256> {
+    let text = str::from_utf8(text).ok()?.trim_ascii();
+    let spelled: BigDecimal = Some(text).filter(|it| it.len() <= MOST_DIGITS)?.parse().ok()?;
+    if spelled.fractional_digit_count().unsigned_abs() > MOST_DIGITS as u64 {
+        return None;
+    }
+    let fitted = Some(spelled.with_scale(scale)).filter(|it| *it == spelled)?;
     i256::from_string(&fitted.into_bigint_and_exponent().0.to_string())
 }
 
@@ -176,6 +191,11 @@ mod tests {
             ("DECIMAL(18,2)", Real(12345678901234.567), None),
             ("DECIMAL(38,18)", Real(0.1), Some("0.100000000000000000")),
             ("DECIMAL(38,18)", Real(1e300), None),
+            ("DECIMAL(38,18)", Text(b"1234.123456789012345678"), Some("1234.123456789012345678")),
+            ("DECIMAL(20,2)", Text(b"12345678901234567.89"), Some("12345678901234567.89")),
+            ("DECIMAL(20,2)", Text(b"1e-999999999"), None),
+            ("INTEGER", Text(b"9007199254740993.0"), Some("9007199254740993")),
+            ("INTEGER", Text(b"9007199254740992.5"), None),
             ("DECIMAL", Real(1e-40), None),
             ("DECIMAL", Real(-0.5), Some("-0.500000000000000000000000000000000000")),
             ("INTEGER", Real(1.5), None),

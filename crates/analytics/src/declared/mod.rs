@@ -18,7 +18,7 @@ pub use columns::{Declarations, DeclaredColumn};
 pub use conversion::convert;
 pub use functions::{FITS, as_declared, fits, functions, is_check};
 pub use guard::{Twin, guard_misfits, refuse_misfits};
-pub use reading::{Naming, Reading};
+pub use reading::{Naming, Reading, is_misfit};
 pub use types::{Declaration, DeclaredType};
 
 use tidewater_model::updates::{ClusterVersion, Since};

@@ -11,11 +11,18 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_lake::Scan;
 use tidewater_lake::layout::{Envelope, Shred};
-use tidewater_model::ValueRef;
+use tidewater_model::{Error, ValueRef};
 use tidewater_schema::sql::literal;
 
 /// How much of a value a refusal quotes.
 const QUOTED_CHARS: usize = 60;
+
+const WAY_TO_READ: &str = "Or read each value as it was written with as_written";
+
+/// Whether an error refuses a misfit. One from another node has nothing but its words to tell that by.
+pub fn is_misfit(error: &Error) -> bool {
+    error.message.contains(WAY_TO_READ)
+}
 
 /// One column of a scan. It has the typed values, with NULL for each misfit, unless it has a `naming`.
 /// Then it has the words that refuse each misfit, and NULL for all other rows.
@@ -113,8 +120,7 @@ impl Declaration {
             false => "which doesn't fit that type. Mend the row",
         };
         format!(
-            "{}, {remedy}. Or read each value as it was written with as_written({column}), or leave \
-             such rows out with WHERE fits({column})",
+            "{}, {remedy}. {WAY_TO_READ}({column}), or leave such rows out with WHERE fits({column})",
             quoted(value)
         )
     }

@@ -3,7 +3,7 @@
 //! A join on `_db` then needs no shuffle, and holds only one slice's hash table for each core. It
 //! is right because live tables never show two databases of one name.
 
-use crate::optimizer::{LeftSide, Pause};
+use crate::optimizer::{Drain, LeftSide, Pause};
 use crate::tables::{LakeScan, MOST_ROWS, ScanSpec, Slice, leaf_methods, leaf_properties};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, Statistics};
@@ -54,7 +54,8 @@ fn reading(plan: Arc<dyn ExecutionPlan>, slices: &[Slice]) -> Result<Arc<dyn Exe
         let spec = ScanSpec { slices: slices.into(), partitions: 1, ..ScanSpec::clone(&scan.spec) };
         Ok(Transformed::yes(Arc::new(LakeScan::new(scan.reader.clone(), spec)) as _))
     });
-    reset_plan_states(Pause::around_joins(LeftSide::of_loops(plan?.data, false)?)?)
+    let plan = Pause::around_joins(LeftSide::of_loops(plan?.data, false)?)?;
+    reset_plan_states(Drain::around_joins(plan)?)
 }
 
 impl ExecutionPlan for ByDatabase {

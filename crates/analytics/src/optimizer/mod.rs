@@ -4,6 +4,7 @@
 //! tell when the guard can go.
 
 mod distinctness;
+mod draining;
 mod filters;
 mod forget;
 mod grouping;
@@ -27,6 +28,7 @@ mod uniqueness;
 mod window_keys;
 
 pub use distinctness::Distinctness;
+pub use draining::Drain;
 pub use forget::Forget;
 pub use grouping::resolve_grouping;
 pub use growth::check_growth;
@@ -126,5 +128,6 @@ pub fn physical_rules(
     rules.push(Arc::new(loops::Looping));
     rules.push(Arc::new(pause::Pausing));
     rules.push(Arc::new(in_parts::Parting));
+    rules.push(Arc::new(draining::Draining));
     rules.into_iter().map(|rule| Arc::new(interrupt::Asking(rule)) as _).collect()
 }

@@ -3,11 +3,10 @@
 //! It moves each one-sided part of a nested loop's condition beneath the join, guarded or not. It
 //! also moves a projection beneath a filter, where its checks would meet rows that are left out.
 
-use crate::declared::is_check;
+use super::draining::checks;
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::physical_expr::ScalarFunctionExpr;
 use datafusion::physical_expr::expressions::CaseExpr;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
@@ -50,8 +49,7 @@ impl PhysicalOptimizerRule for Projecting {
 fn checks_misfits(node: &Plan) -> Result<bool> {
     let Some(projection) = node.downcast_ref::<ProjectionExec>() else { return Ok(false) };
     for item in projection.expr() {
-        let checks = |it: &ScalarFunctionExpr| is_check(it.name());
-        if item.expr.exists(|it| Ok(it.downcast_ref().is_some_and(checks)))? {
+        if checks(&item.expr)? {
             return Ok(true);
         }
     }

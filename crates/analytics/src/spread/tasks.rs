@@ -1,7 +1,8 @@
 //! Splits a scan into one task for each worker, and carries those tasks to them.
 
+use crate::declared::finalized;
 use crate::joins::ByDatabase;
-use crate::optimizer::{Forget, InParts, LeftSide, Pause};
+use crate::optimizer::{Drain, Forget, InParts, LeftSide, Pause};
 use crate::tables::{LakeScan, Reader, ScanSpec, Slice};
 use bytes::Bytes;
 use datafusion::common::{Result, internal_datafusion_err};
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Arc;
 use tidewater_formats::codec;
+use tidewater_model::updates::Since;
 
 /// Raised when [`Task`] changes. During an upgrade, a query then runs on one node.
 const FORMAT: u32 = 8;
@@ -23,11 +25,19 @@ const FORMAT: u32 = 8;
 #[derive(Serialize, Deserialize)]
 enum Task {
     Scan(Arc<ScanSpec>),
-    ByDatabase { plan: Bytes, slices: Vec<Slice>, partitions: usize },
+    ByDatabase {
+        plan: Bytes,
+        slices: Vec<Slice>,
+        partitions: usize,
+    },
     Forget,
-    Pause { slices: bool },
+    Pause {
+        slices: bool,
+    },
     InParts,
     LeftSide,
+    /// With whether it stands over the join.
+    Drain(Since<4, bool>),
 }
 
 fn slices_of(plan: &Arc<dyn ExecutionPlan>) -> Option<&[Slice]> {
@@ -82,6 +92,9 @@ impl PhysicalExtensionCodec for ScanCodec {
             None if node.is::<Forget>() => Task::Forget,
             None if node.is::<InParts>() => Task::InParts,
             None if node.is::<LeftSide>() => Task::LeftSide,
+            None if let Some(drain) = node.downcast_ref::<Drain>() => {
+                Task::Drain(finalized(drain.is_over_join))
+            }
             None if let Some(pause) = node.downcast_ref::<Pause>() => {
                 Task::Pause { slices: pause.slices }
             }
@@ -112,6 +125,9 @@ impl PhysicalExtensionCodec for ScanCodec {
             }
             Ok((FORMAT, Task::Pause { slices })) if let [input] = inputs => {
                 Ok(Pause::over(input.clone(), slices))
+            }
+            Ok((FORMAT, Task::Drain(is_over_join))) if let [input] = inputs => {
+                Ok(Drain::over(input.clone(), *is_over_join))
             }
             _ => Err(internal_datafusion_err!("a scan from a node of another version")),
         }
