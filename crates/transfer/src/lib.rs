@@ -27,6 +27,7 @@ pub use contents::{SYNC_NOTES, each_row, first_row, is_sync_note};
 pub use fill::{Origin, fill};
 pub use keys::Keys;
 pub use like::{computed_by_like, copied_columns, may_clash};
+pub use references::shown;
 pub use restore::{Restore, Scope};
 pub use search::content_of;
 pub use since::{RowId, Since};

@@ -10,8 +10,14 @@ use std::collections::BTreeSet;
 use tidewater_model::{Result, TableId, Version};
 
 impl Effects {
+    /// Whether it may write one row of a table from another, as a merge or a split does.
+    pub fn mixes_rows(&self, table: TableId) -> bool {
+        let mut own = self.statements.iter().filter(|it| !it.is_copy).map(|it| &it.own);
+        self.copies_back(table) || own.any(|it| it.writes(table) && it.revisits.contains(&table))
+    }
+
     /// The inserts and updates that may take a table's values elsewhere. With `of_removed`, only the
-    /// values of the rows that it removes count, and other rows of the same table may get them too.
+    /// values of the rows that it removes count, and updates of the same table may take them too.
     pub fn copies_of(&self, table: TableId, of_removed: bool) -> Access {
         let last = self.statements.iter().rposition(|it| it.all.removes.contains(&table));
         let last = last.filter(|_| of_removed && !self.copies(table));
@@ -21,7 +27,7 @@ impl Effects {
             if is_passed_on || (all.sources.contains(&table) && last.is_none_or(|it| at <= it)) {
                 let mixes_rows = is_passed_on || (!is_copy && all.revisits.contains(&table));
                 let is_elsewhere = |it: TableId| it != table || (of_removed && mixes_rows);
-                copies.inserts.extend(all.inserts.iter().filter(|it| is_elsewhere(**it)));
+                copies.inserts.extend(all.inserts.iter().filter(|it| **it != table || mixes_rows));
                 copies.updates.extend(all.updates.iter().filter(|it| is_elsewhere(it.0)));
                 holders.extend(copies.written().filter(|it| *it != table));
             }

@@ -9,9 +9,9 @@ use tidewater_lake::Database;
 use tidewater_model::{Code, Result};
 
 /// A name is one of these. Some are followed by a colon and a version or a table.
-const KINDS: [&str; 6] = ["later", "partly", "saved", "reseed", "follows", "rekeyed"];
+const KINDS: [&str; 7] = ["later", "partly", "saved", "reseed", "follows", "rekeyed", "undone"];
 
-#[derive(Clone, PartialEq, Serialize)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize)]
 pub struct Doubt {
     pub name: String,
     pub table: String,
@@ -33,8 +33,8 @@ pub fn check_names(accept: &[String]) -> Result<()> {
     Err(Code::BadRequest.error(format!("no doubt is called {name}: a preview lists the names")))
 }
 
-pub fn mark_accepted(mut doubts: Vec<Doubt>, accept: &[String]) -> Vec<Doubt> {
-    doubts.dedup();
+pub fn mark_accepted(doubts: Vec<Doubt>, accept: &[String]) -> Vec<Doubt> {
+    let mut doubts = Vec::from_iter(doubts.into_iter().unique());
     for doubt in &mut doubts {
         doubt.accepted = accept.iter().any(|it| it.eq_ignore_ascii_case(&doubt.name));
     }

@@ -55,6 +55,15 @@ pub struct Source<'a> {
     pub undo: Option<Undo<'a>>,
 }
 
+impl Source<'_> {
+    fn links(&self, current: &Database) -> Result<Links> {
+        match self.scope.is_everything() {
+            true => Ok(Links::default()),
+            false => Links::between(self.shared, [self.past, current]),
+        }
+    }
+}
+
 fn has_same_schema(one: &Database, other: &Database) -> bool {
     (one.version, &one.own_schema) == (other.version, &other.own_schema)
 }
@@ -145,7 +154,7 @@ impl Files {
             stamps::keep([&file.connection, &wanted.connection], &stored)?;
         }
         Ok(Self {
-            links: Links::between(source, &current)?,
+            links: source.links(&current)?,
             current: file,
             wanted,
             state: current,
@@ -182,7 +191,7 @@ impl Files {
             releases,
             left_out: Vec::new(),
             refills,
-            links: Links::between(source, current)?,
+            links: source.links(current)?,
             undone: None,
             is_partial: true,
         };

@@ -16,7 +16,8 @@ use tidewater_model::planted::planted;
 use tidewater_model::record::Event;
 use tidewater_model::schema::Table;
 use tidewater_model::{Lsn, Result};
-use tidewater_transfer::{Restore, Sink, Summary, TableSummary};
+use tidewater_schema::HIDDEN;
+use tidewater_transfer::{Restore, Sink, Summary, TableSummary, shown};
 
 /// What the restore does to a change.
 #[derive(Clone, Copy, PartialEq)]
@@ -36,6 +37,8 @@ struct Log<'a> {
     tables: HashMap<&'a str, Changes>,
     /// The upgrades that the wanted rows have been through too.
     replayed: BTreeSet<Lsn>,
+    /// The tables that get back a row which one of those deleted at the home.
+    outlived: Vec<&'a str>,
 }
 
 /// Continues a plan, and returns its doubts.
@@ -51,75 +54,100 @@ pub fn plan(
     let is_written = |name: &str| written.iter().any(|it| it.eq_ignore_ascii_case(name));
     let is_index =
         |link: &Link| link.is_virtual && (scope.only_deleted || !scope.has(&link.follower));
-    let mut log = Log { source, files, tables: HashMap::new(), replayed: BTreeSet::new() };
+    let mut log = Log {
+        source,
+        files,
+        tables: HashMap::new(),
+        replayed: BTreeSet::new(),
+        outlived: Vec::new(),
+    };
     if files.left_out.is_empty() && past.version != files.state.version {
         log.replayed = records_of(shared, [past, &files.state], |it| *it == Event::Upgrade)?;
     }
-    let mut doubts = Vec::new();
+    for name in
+        written.iter().filter(|_| scope.only_deleted && !log.replayed.is_empty()).collect_vec()
+    {
+        log.read(name, restore, summary)?;
+    }
+    let outlived = |name: &&str| {
+        let reason = format!(
+            "A release deleted rows of {name} that it doesn't delete as they were at that moment. It \
+             may have merged or archived them, so their values may be there twice if they come back"
+        );
+        Doubt::new(format!("later:{name}"), name, reason)
+    };
+    let mut doubts = Vec::from_iter(log.outlived.iter().map(outlived));
     for name in files.links.all().map(|it| it.follower.as_str()).unique() {
         let links = Vec::from_iter(files.links.all().filter(|it| it.follower == name));
         let feeder = links.iter().find(|it| is_written(&it.feeder)).map(|it| &it.feeder);
         let counts_entries = is_index(links[0]) && scope.has(name);
-        if (feeder.is_none() && !is_written(name) && !counts_entries) || planted("ignore-followers")
-        {
+        let reads = || links.iter().filter(|it| it.is_trigger).flat_map(|it| &it.reads);
+        let is_concerned = feeder.is_some() || is_written(name) || reads().any(|it| is_written(it));
+        if !(is_concerned || counts_entries) || planted("ignore-followers") {
             continue;
         }
-        let reads = links.iter().filter(|it| is_index(it)).flat_map(|it| &it.reads);
         for table in
-            links.iter().map(|it| &it.feeder).chain(reads).map(String::as_str).chain([name])
+            links.iter().map(|it| &it.feeder).chain(reads()).map(String::as_str).chain([name])
         {
             log.read(table, restore, summary)?;
         }
-        let is_new = |link: &&&Link| {
-            let is_alike =
-                |it: &Link| it.is_trigger && it.feeder == link.feeder && it.follower == name;
-            link.is_trigger
-                && link.feeder != name
-                && is_written(&link.feeder)
-                && (scope.only_deleted || !scope.has(name))
-                && !files.links.then.iter().any(is_alike)
-        };
+        let stays = scope.only_deleted || !scope.has(name);
+        let is_new = |link: &&&Link| stays && files.links.is_new(link) && is_written(&link.feeder);
         let culprit = match links.iter().find(is_new) {
             Some(link) => Some(&link.feeder),
             None if is_index(links[0]) => {
                 let is_exact = log.put_back_entries(&links, restore, summary, sink)?;
-                feeder.filter(|_| !is_exact)
+                feeder.or(reads().find(|it| is_written(it))).filter(|_| !is_exact)
             }
             None => {
-                links.iter().find(|it| log.parts(it) || log.misses_updates(it)).map(|it| &it.feeder)
+                let parted = links.iter().find(|it| log.parts(it) || log.misses_updates(it));
+                let read = || {
+                    links
+                        .iter()
+                        .find_map(|it| log.has_read(it).filter(|it| stays && is_written(it)))
+                };
+                parted.map(|it| &it.feeder).or_else(read)
             }
         };
         let Some(feeder) = culprit else { continue };
-        let how = match links.iter().any(|it| it.feeder == *feeder && it.is_trigger) {
-            true => "Triggers",
-            false => "Foreign keys",
+        let how = match links.iter().any(|it| it.feeder == *feeder && !it.is_trigger) {
+            true => "Foreign keys",
+            false => "Triggers",
         };
-        let without = if scope.only_deleted { ", and without --only-deleted" } else { "" };
+        let options = match [name, feeder].iter().any(|it| it.starts_with(HIDDEN)) {
+            true => "restore the whole database".into(),
+            false => format!("restore with just --table {feeder} --table {name}"),
+        };
+        let [shown, feeder] = [name, feeder].map(shown);
         let reason = format!(
-            "{how} keep {name} in step with {feeder}, and their changes since that moment can't all \
-             go back together, so {name} may no longer match. To put both back whole, restore with \
-             --table {feeder} --table {name}{without}"
+            "{how} keep {shown} in step with {feeder}, and their changes since that moment can't all \
+             go back together. Accepting that suits a log, but may leave a total, a copy or an index \
+             wrong. To put both back whole, {options}"
         );
-        doubts.push(Doubt::new(format!("follows:{name}"), name, reason));
+        doubts.push(Doubt::new(format!("follows:{name}"), shown, reason));
     }
     Ok(doubts)
 }
 
-/// Groups a table's changes by row. An insert that follows a delete at once may continue its row.
+/// Groups a table's changes by row. An insert may continue the row that was deleted just before it,
+/// or in a record that has only net changes, the one that had its key.
 fn lives(steps: Vec<Step>) -> Vec<Vec<Step>> {
-    let (mut lives, mut alive, mut last_delete) = (Vec::<Vec<_>>::new(), HashMap::new(), None);
+    let (mut lives, mut by_key, mut last_delete) = (Vec::<Vec<Step>>::new(), HashMap::new(), None);
     for step in steps {
         let known = match step.op {
-            Op::Insert => last_delete.take().filter(|(lsn, _)| *lsn == step.turn.0).map(|it| it.1),
-            _ => alive.remove(&step.id),
+            Op::Insert if is_by_client(step.cause) => last_delete.take(),
+            _ => by_key.get(&step.id).copied(),
         };
-        let life = known.unwrap_or(lives.len());
+        let goes_on = |at: &usize| {
+            step.op != Op::Insert || lives[*at].last().is_some_and(|it| it.turn.0 == step.turn.0)
+        };
+        let life = known.filter(goes_on).unwrap_or(lives.len());
         lives.resize(lives.len().max(life + 1), Vec::new());
         lives[life].push(step);
-        match step.op {
-            Op::Delete => last_delete = is_by_client(step.cause).then_some((step.turn.0, life)),
-            _ => _ = alive.insert(step.id, life),
-        }
+        by_key.insert(step.id, life);
+        last_delete = last_delete
+            .filter(|_| step.op == Op::Update)
+            .or((step.op == Op::Delete).then_some(life));
     }
     lives
 }
@@ -146,6 +174,13 @@ impl<'a> Log<'a> {
                     (life[0].op == Op::Insert, life[life.len() - 1].op == Op::Delete);
                 let returns = !is_newer && summary.returned.contains(&life[0].id);
                 traced += u64::from(returns && is_gone);
+                if returns
+                    && is_traced
+                    && is_gone
+                    && self.replayed.contains(&life[life.len() - 1].turn.0)
+                {
+                    self.outlived.push(name);
+                }
                 let side = match is_newer && is_gone {
                     true => Side::Neither,
                     false if returns || (scope.has(name) && !scope.only_deleted) => Side::Back,
@@ -198,28 +233,34 @@ impl<'a> Log<'a> {
         })
     }
 
-    /// Whether a trigger may have tried to update a row of the follower while that was deleted, for a
-    /// change that stays. If the feeder's rows go with that row, only its own record can have one.
+    /// The records that made a change to a table which goes back, or just those that deleted such a row.
+    fn going_back(&self, table: &str, op: Option<Op>) -> BTreeSet<Lsn> {
+        let goes_back =
+            |it: &(Op, Side, bool)| it.1 == Side::Back && op.is_none_or(|op| op == it.0);
+        let records = self.tables[table].iter().filter(|(_, kinds)| kinds.iter().any(goes_back));
+        records.map(|(lsn, _)| *lsn).collect()
+    }
+
+    /// The records that may have fired the link by a change that stays.
+    fn firings(&self, link: &Link) -> impl Iterator<Item = Lsn> {
+        let records = self.tables[&*link.feeder].keys().copied();
+        records.filter(move |lsn| self.fires(link, *lsn, Side::Stays))
+    }
+
+    /// Whether a trigger may have tried to update a row of the follower while that was deleted.
     fn misses_updates(&self, link: &Link) -> bool {
-        let records = &self.tables[&*link.follower];
-        let has = |lsn: &Lsn, test: &dyn Fn(Op, Side) -> bool| {
-            records.get(lsn).is_some_and(|kinds| kinds.iter().any(|it| test(it.0, it.1)))
-        };
-        let deletes = |lsn: &Lsn| has(lsn, &|op, side| (op, side) == (Op::Delete, Side::Back));
-        let Some(first) = records.keys().filter(|it| deletes(it)).min() else { return false };
-        let cascades = self.files.links.now.iter().any(|it| {
-            !it.is_trigger
-                && [&it.feeder, &it.follower] == [&link.follower, &link.feeder]
-                && it.effects == [Op::Delete]
-        });
-        let is_missed = |lsn| {
-            deletes(lsn) || (!cascades && lsn > first && !has(lsn, &|op, _| op == Op::Update))
-        };
-        link.is_trigger
-            && link.effects.contains(&Op::Update)
-            && self.tables[&*link.feeder]
-                .keys()
-                .any(|lsn| is_missed(lsn) && self.fires(link, *lsn, Side::Stays))
+        let deletes = self.going_back(&link.follower, Some(Op::Delete));
+        let first = deletes.first().filter(|_| self.files.links.may_miss_a_row(link));
+        link.updates_another()
+            && self
+                .firings(link)
+                .any(|lsn| deletes.contains(&lsn) || first.is_some_and(|it| lsn > *it))
+    }
+
+    /// A table that a trigger may have read while it had values that now go back.
+    fn has_read<'b>(&self, link: &'b Link) -> Option<&'b String> {
+        let last = self.firings(link).max().filter(|_| link.is_trigger)?;
+        link.reads.iter().find(|it| self.going_back(it, None).first().is_some_and(|it| *it <= last))
     }
 
     /// Puts back the entries of a virtual table that only the rows which go back have changed. It

@@ -1,9 +1,9 @@
 //! Finds the tables that follow others, by compiling each table's writes with its triggers, and then
 //! with the actions of foreign keys. That sees through views.
 
-use super::files::Source;
 use crate::copy::Copy;
 use crate::file::OpenFile;
+use crate::pages::Store;
 use crate::releases::owner_name;
 use crate::{Shared, failed, tables};
 use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_ENABLE_TRIGGER};
@@ -12,14 +12,14 @@ use std::sync::Arc;
 use std::sync::mpsc::channel;
 use tidewater_lake::Database;
 use tidewater_model::changes::Op;
-use tidewater_model::schema::Table;
-use tidewater_model::{Result, TableId};
+use tidewater_model::schema::{ObjectKind, Table};
+use tidewater_model::{Error, Result, TableId};
 use tidewater_schema::sql::{commas, quote};
 use tidewater_schema::{Access, Captured, Tables, Touch};
 use tidewater_transfer::content_of;
 
 /// A kind of write to the feeder that may write to the follower.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct Link {
     pub feeder: String,
     pub follower: String,
@@ -34,6 +34,12 @@ pub struct Link {
     pub reads: Vec<String>,
 }
 
+impl Link {
+    pub fn updates_another(&self) -> bool {
+        self.is_trigger && self.feeder != self.follower && self.effects.contains(&Op::Update)
+    }
+}
+
 #[derive(Default)]
 pub struct Links {
     pub then: Vec<Link>,
@@ -43,23 +49,59 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn between(
-        Source { shared, past, scope, .. }: Source<'_>,
-        current: &Database,
-    ) -> Result<Self> {
-        if scope.is_everything() {
-            return Ok(Self::default());
-        }
-        let stored =
-            |it: &Database| tables::stored(shared.release(it.app, it.version)?.app.as_ref(), it);
-        let (old, today) = (stored(past)?, stored(current)?);
-        let renamed = |table: &Table| {
-            let now = today.iter().find(|it| it.id == table.id && it.id.belongs_to_app());
-            now.unwrap_or(table).clone()
+    pub fn between(shared: &Shared, [past, current]: [&Database; 2]) -> Result<Self> {
+        let app = &shared.release(current.app, current.version)?.app;
+        let today = tables::stored(app.as_ref(), current)?;
+        let of = |state: &Database, store: &Store| {
+            let stored =
+                tables::stored(shared.release(state.app, state.version)?.app.as_ref(), state)?;
+            let renamed = |table: &Table| {
+                let now = today.iter().find(|it| it.id == table.id && it.id.belongs_to_app());
+                now.unwrap_or(table).clone()
+            };
+            let named = Vec::from_iter(stored.iter().map(renamed));
+            Ok::<_, Error>((compile(OpenFile::new(shared, store)?, [&stored, &named])?, named))
         };
-        let named = Vec::from_iter(old.iter().map(renamed));
-        let then = compile(shared, past, [&old, &named])?;
-        Ok(Self { then, now: compile(shared, current, [&today; 2])?, tables: [named, today] })
+        let [then, now] =
+            [past, current].map(|it| of(it, &Copy::new(shared, Arc::new(it.clone()))?.store));
+        let ((mut then, named), (mut now, _)) = (then?, now?);
+        // Older clients go on firing the triggers that a release dropped along with a table or column.
+        for [last, next] in app.iter().flat_map(|app| app.steps(app.oldest_live(), current.version))
+        {
+            let [old, new] = [&last.schema, &next.schema];
+            let is_kept = |table: &Table| {
+                let kept = new.table(table.id).map_or(&[][..], |it| &it.columns);
+                table.columns.iter().all(|column| kept.iter().any(|it| it.id == column.id))
+            };
+            let mut triggers = old.objects.iter().filter(|it| it.kind == ObjectKind::Trigger);
+            if triggers.any(|it| !new.objects.contains(it)) && !old.tables.iter().all(is_kept) {
+                let state = Database { version: last.version, own_schema: None, ..current.clone() };
+                let store = shared.live_release(state.app, state.version)?.new_database(shared)?;
+                let (former, _) = of(&state, &store)?;
+                then.extend(former.iter().filter(|_| last.version <= past.version).cloned());
+                now.extend(former);
+            }
+        }
+        Ok(Self { then, now, tables: [named, today] })
+    }
+
+    /// Whether it is a trigger's, and no trigger linked its two tables at the earlier state.
+    pub fn is_new(&self, link: &Link) -> bool {
+        let is_alike = |it: &Link| {
+            it.is_trigger && [&it.feeder, &it.follower] == [&link.feeder, &link.follower]
+        };
+        link.is_trigger && link.feeder != link.follower && !self.then.iter().any(is_alike)
+    }
+
+    /// Whether its trigger may look for a row of the follower that has been deleted, to update it. It
+    /// can't if the feeder's rows are deleted along with that row.
+    pub fn may_miss_a_row(&self, link: &Link) -> bool {
+        let cascades = |it: &Link| {
+            !it.is_trigger
+                && [&it.feeder, &it.follower] == [&link.follower, &link.feeder]
+                && it.effects == [Op::Delete]
+        };
+        link.updates_another() && !self.now.iter().any(cascades)
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Link> + Clone {
@@ -67,9 +109,8 @@ impl Links {
     }
 }
 
-/// `stored` are the state's tables, and `named` the same with the names that the links are to have.
-fn compile(shared: &Shared, state: &Database, [stored, named]: [&[Table]; 2]) -> Result<Vec<Link>> {
-    let mut file = OpenFile::new(shared, &Copy::new(shared, Arc::new(state.clone()))?.store)?;
+/// `stored` are the file's tables, and `named` the same with the names that the links are to have.
+fn compile(mut file: OpenFile, [stored, named]: [&[Table]; 2]) -> Result<Vec<Link>> {
     // An R*Tree can't be opened without its root.
     for nodes in stored.iter().filter(|it| it.shadow && it.name.ends_with("_node")) {
         let root =

@@ -316,7 +316,7 @@ impl Job<'_> {
         let mut sink = |statement| self.source.running.check().and_then(|()| sink(statement));
         let restore = self.restore(files, only, &since);
         let mut summary = restore.plan(&mut sink)?;
-        let doubts = match &files.undone {
+        let mut doubts = match &files.undone {
             Some(findings) => findings.doubts.clone(),
             None if self.scope.is_everything() => Vec::new(),
             None => {
@@ -330,6 +330,13 @@ impl Job<'_> {
                 doubts
             }
         };
+        for release in files
+            .releases
+            .iter()
+            .filter(|it| !it.left_out && !self.options.with_releases.contains(&it.version))
+        {
+            doubts.extend(undo::reversed(self.source, (&files.state, release), &summary)?);
+        }
         *self.doubts.lock() = doubts::mark_accepted(doubts, &self.options.accept);
         Ok(summary)
     }

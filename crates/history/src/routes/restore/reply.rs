@@ -160,7 +160,8 @@ pub fn in_the_way(past: &Database, blocking: &[Version], all: &[ReleaseReport]) 
     };
     Code::Conflict.error(format!(
         "the rows would not come back as they were, so {} is unchanged. On their way from that \
-         moment, {}. Add {leave_out}`{}` to accept it. Or take the rows from a copy, made with \
+         moment, {}. Only conversions that provably keep each value pass unasked, and that takes at \
+         least two different values. Add {leave_out}`{}` to accept it. Or take the rows from a copy, made with \
          {}{export}",
         past.name,
         effects.join("; "),

@@ -85,4 +85,5 @@ cases! {
     wrong_table_restore_without_a_rekeying_release_swaps_children,
     wrong_undo_brings_a_row_back_in_the_unit_before_a_later_release,
     wrong_undo_leaves_a_triggers_count_short,
+    wrong_restore_overlooks_a_hidden_link_between_rows,
 }

@@ -5,20 +5,101 @@ use super::references::Reference;
 use super::revert::{Reverting, Tried};
 use super::table::Part;
 use super::upgrade::Sides;
-use super::{Undo, Upgrade, Work, written};
-use crate::releases::owner_name;
+use super::{Findings, Undo, Upgrade, Work, written};
+use crate::releases::{ReleaseReport, TableReport, owner_name};
 use crate::routes::json;
 use crate::routes::restore::doubts::Doubt;
 use crate::routes::restore::files::Source;
 use crate::routes::restore::identity::records_of;
-use crate::{tables, wait};
+use crate::routes::restore::links::Links;
+use crate::routes::steps::is_written;
+use crate::{items, tables, wait};
 use itertools::Itertools;
-use tidewater_model::record::Event;
+use tidewater_lake::Database;
+use tidewater_model::changes::Op;
+use tidewater_model::record::{Cause, Event};
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Result, TableId, Version};
-use tidewater_transfer::Scope;
+use tidewater_transfer::{Scope, Summary, shown};
+
+/// What an undo of all that a version did would find today. It is empty if that can't be undone.
+fn findings(source: Source<'_>, state: &Database, version: Version) -> Result<Findings> {
+    let source = Source { scope: &Scope::default(), ..source };
+    let found = wait(Upgrade::find(&source.shared.lake, state, version)).and_then(|it| {
+        let Some(upgrade) = &it else { return Ok(Findings::default()) };
+        Ok(Undo { upgrade, listed: 0, keeps_saved: false }.attempt(source, state, false)?.1)
+    });
+    found.or_else(|it| if it.code == Code::Conflict { Ok(Findings::default()) } else { Err(it) })
+}
+
+/// The doubt of a restore that would take rows through a release whose changes have been undone.
+pub fn reversed(
+    source: Source<'_>,
+    (state, release): (&Database, &ReleaseReport),
+    summary: &Summary,
+) -> Result<Option<Doubt>> {
+    let is_written = |table: &&TableReport| {
+        summary
+            .tables
+            .iter()
+            .any(|it| it.changed() > 0 && table.names().any(|name| name == it.table))
+    };
+    let is_restored = |table: &&TableReport| {
+        let mut changes = items(source.shared.lake.changes(source.past, state, table.id));
+        changes.any(|row| row.map_or(true, |it| it.cause == Some(Cause::Restore)))
+    };
+    let (version, table) =
+        (release.version, release.tables.iter().filter(is_written).find(is_restored));
+    let Some(TableReport { table, .. }) = table else { return Ok(None) };
+    let reason = format!(
+        "What release {version} did to rows has been undone, and this restore would do it again to \
+         {table}. Add --without-release {version} to leave that out"
+    );
+    Ok(findings(source, state, version)?
+        .has_undone
+        .then(|| Doubt::new(format!("undone:{version}"), table, reason)))
+}
 
 impl Work<'_> {
+    /// The tables that triggers keep from what goes back, in ways that the upgrade's record doesn't
+    /// show. It adds the tables whose later writes would matter to those that were `read`.
+    pub(super) fn followers(&self, all: &[Tried], read: &mut Vec<TableId>) -> Result<Vec<Doubt>> {
+        let (shared, version) = (self.source.shared, self.upgrade.version);
+        let (links, mut doubts) =
+            (Links::between(shared, [&self.upgrade.before, self.state])?, Vec::new());
+        let reverted = |name: &String| {
+            let tried = self.tables.iter().zip(all).find(|it| it.0.rows.table.name == *name);
+            tried.map(|it| it.1).filter(|it| !it.reverted.is_empty())
+        };
+        for link in links.now.iter().filter(|it| it.is_trigger && !it.is_virtual) {
+            let would_fire = reverted(&link.feeder).is_some_and(|tried| match link.causes {
+                [Op::Insert] => tried.inserts,
+                [Op::Delete] => tried.deletes,
+                _ => tried.reverted.iter().any(|it| *it != Part::Row),
+            });
+            let is_unseen = would_fire && links.is_new(link) && reverted(&link.follower).is_none();
+            let misses =
+                links.may_miss_a_row(link) && reverted(&link.follower).is_some_and(|it| it.inserts);
+            let source = link.reads.iter().find(|it| reverted(it).is_some());
+            let feeder = links.tables[1].iter().find(|it| it.name == link.feeder);
+            let mut has_fired = false;
+            if let Some(feeder) = feeder.filter(|_| misses || source.is_some()) {
+                read.push(feeder.id);
+                has_fired = wait(is_written(shared, [&self.upgrade.after, self.state], feeder.id))?;
+            }
+            if is_unseen || has_fired {
+                let [follower, feeder] =
+                    [&link.follower, source.unwrap_or(&link.feeder)].map(|it| shown(it));
+                let reason = format!(
+                    "Triggers keep {follower} in step with {feeder}, and don't run again for what \
+                     goes back to before version {version}, so a total or a copy may be left wrong"
+                );
+                doubts.push(Doubt::new(format!("follows:{}", link.follower), follower, reason));
+            }
+        }
+        Ok(doubts)
+    }
+
     pub(super) fn doubts(
         &self,
         sides: &Sides,
@@ -50,7 +131,7 @@ impl Work<'_> {
                 let passes = |from, to| effects.derived_from(from).contains(&to);
                 self.stays_in_part(other, all)
                     && match other.id == id {
-                        true => !table.held.is_empty(),
+                        true => !table.held.is_empty() || effects.mixes_rows(id),
                         false => passes(id, other.id) || passes(other.id, id),
                     }
             };
@@ -130,7 +211,9 @@ impl Work<'_> {
             found.push((version, reason));
         }
         for &later in &self.following {
-            if !app.commutes_with(later, &writes)? && !self.is_undone(later)? {
+            if !app.commutes_with(later, &writes)?
+                && !findings(self.source, self.state, later)?.is_undone
+            {
                 let reason = format!(
                     "Version {later} has since read or changed {name}, and doesn't run again on what \
                      goes back. To undo both, start with version {later}"
@@ -153,18 +236,6 @@ impl Work<'_> {
             }
         }
         Ok(found)
-    }
-
-    /// Whether restores have put back all that a later version did to rows.
-    fn is_undone(&self, version: Version) -> Result<bool> {
-        let source = Source { scope: &Scope::default(), ..self.source };
-        let findings =
-            wait(Upgrade::find(&source.shared.lake, self.state, version)).and_then(|it| {
-                let Some(upgrade) = &it else { return Ok(false) };
-                let undo = Undo { upgrade, listed: 0, keeps_saved: false };
-                Ok(undo.attempt(source, self.state, false)?.1.is_undone)
-            });
-        findings.or_else(|error| if error.code == Code::Conflict { Ok(false) } else { Err(error) })
     }
 
     /// The parents of the rows that go back which are not the tables that those referred to. Each

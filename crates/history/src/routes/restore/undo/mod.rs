@@ -18,6 +18,7 @@ mod table;
 mod upgrade;
 mod wiped;
 
+pub use doubts::reversed;
 pub use upgrade::Upgrade;
 
 use super::doubts::Doubt;
@@ -71,7 +72,8 @@ pub struct Findings {
     pub doubts: Vec<Doubt>,
     /// Sentences.
     pub notes: Vec<String>,
-    /// Whether earlier restores have put back all that the upgrade changed.
+    /// Whether earlier restores have put back some of what the upgrade changed, and all of it.
+    has_undone: bool,
     is_undone: bool,
     /// The tables that it depends on.
     read: Vec<TableId>,
@@ -111,18 +113,22 @@ impl Undo<'_> {
         };
         let mut work =
             Work::new((self, source), (app, state), (&sides, &stored), &empty.connection)?;
-        let read = work.tables_to_read(&stored);
+        let mut read = work.tables_to_read(&stored);
         copy.load(shared, |_, it| it.id == TableId::SEQUENCE || read.contains(&it.id))?;
         let current = OpenFile::new(shared, &copy.store)?;
         let (wanted, tried) = work.revert(&copy, &current.connection)?;
         let notes = work.notes(&sides, &stored, &tried)?;
-        let doubts = if finds_doubts { work.doubts(&sides, &stored, &tried)? } else { Vec::new() };
-        let is_undone =
-            tried.iter().any(|it| it.has_undone) && tried.iter().all(|it| it.reverted.is_empty());
+        let mut doubts = Vec::new();
+        if finds_doubts && tried.iter().any(|it| !it.reverted.is_empty()) {
+            doubts = work.doubts(&sides, &stored, &tried)?;
+            doubts.extend(work.followers(&tried, &mut read)?);
+        }
+        let has_undone = tried.iter().any(|it| it.has_undone);
+        let is_undone = has_undone && tried.iter().all(|it| it.reverted.is_empty());
         let mut left = work.left(tried)?;
         left.extend(work.left_in_dropped(&sides, &stored, self.listed)?);
         let is_undone = is_undone && left.is_empty() && notes.is_empty();
-        Ok(([current, wanted], Findings { left, doubts, notes, is_undone, read }))
+        Ok(([current, wanted], Findings { left, doubts, notes, has_undone, is_undone, read }))
     }
 }
 

@@ -44,7 +44,7 @@ pub struct Tried {
     /// The columns in which cells go back, and [`Part::Row`] if whole rows do.
     pub reverted: BTreeSet<Part>,
     /// Whether rows that the upgrade deleted come back, and whether those that it inserted go.
-    inserts: bool,
+    pub inserts: bool,
     pub deletes: bool,
     pub saved: Saved,
     /// Whether something that the upgrade changed has been written since, or stays.
