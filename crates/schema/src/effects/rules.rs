@@ -17,7 +17,7 @@ use crate::describe::COUNTERS;
 use crate::lens::trigger_views::reached;
 use crate::names::{Names, column_mark, table_mark};
 use crate::plan::Stage;
-use crate::sql::definition::ClauseKind::{Collate, ForeignKey, Generated, NotNull};
+use crate::sql::definition::ClauseKind::{Collate, ForeignKey, Generated, NotNull, Nothing};
 use crate::sql::{mentioned, mentions};
 use crate::storage::{Storage, StoredColumn, StoredTable, StoredTrigger};
 use crate::virtual_table::VirtualTable;
@@ -136,7 +136,8 @@ fn is_key(template: &str) -> bool {
 }
 
 fn rules<'a>(storage: &'a Storage, table: &'a StoredTable) -> Vec<Rule<'a>> {
-    let clauses = table.clauses().filter(|it| !matches!(it.1.kind, Collate | Generated));
+    // These say how a column compares and what it computes, or only mark it as retyped.
+    let clauses = table.clauses().filter(|it| !matches!(it.1.kind, Collate | Generated | Nothing));
     let indexes = storage.unique_indexes(table.id).map(|it| (None, &*it.template));
     clauses.map(|(beside, it)| (beside, &*it.template)).chain(indexes).collect()
 }

@@ -15,7 +15,7 @@ use tidewater_model::schema::{Column, Schema, Table};
 use tidewater_model::{Code, Result};
 
 /// The hidden columns that an update's triggers compute from the client's own, and that an insert's
-/// fill only while they are empty. Each comes with the client's name for its table.
+/// are sure to fill. Each comes with the client's name for its table.
 pub fn derived<'a>(
     entries: &[Entry],
     storage: &Storage,
@@ -46,7 +46,7 @@ pub fn derived<'a>(
             by(Write::Insert, None),
             Vec::from_iter(values.iter().map(|it| by(Write::Update, Some(it.id)))),
         );
-        for hidden @ &(id, column) in inserted.updates.intersection(&inserted.reads) {
+        for hidden @ &(id, column) in &inserted.updates {
             let stored = storage.table(id).and_then(|it| it.column(column));
             let inputs = values.iter().zip(&updates).filter(|(it, update)| {
                 update.updates.contains(hidden) && update.reads.contains(&(id, it.id))
