@@ -202,7 +202,12 @@ impl Control {
         if !noted.iter().any(is_complete) {
             return Ok(noted);
         }
-        let has_looked = self.look_at_erasures().await;
+        let with_forks = Sql::new(
+            "SELECT db FROM erasures WHERE db IN (SELECT id FROM databases WHERE name = ?1
+                UNION SELECT copy FROM databases JOIN forks ON source = id WHERE name = ?1)",
+        );
+        let databases = self.catalog().read(with_forks.bind(name), |row| row.get()).await?;
+        let has_looked = self.look_at_erasures(databases).await;
         let mut noted = self.noted_erasures_of(name).await?;
         for unseen in noted.iter_mut().filter(|it| !has_looked && is_complete(it)) {
             (unseen["complete"], unseen["completed_at"]) = (json!(false), Value::Null);

@@ -61,6 +61,7 @@ pub use databases::Described;
 pub use http::{Body, Segments};
 pub use leases::LeaseNote;
 pub use loading::Reservation;
+pub use looks::Asked;
 pub use losses::Fate;
 pub use merge::{AuditRow, DeletedDatabase};
 pub use purges::{EdgePurge, Place};

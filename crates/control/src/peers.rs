@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_model::config::{NodeConfig, Role};
 use tidewater_model::updates::{ClusterVersion, Since};
-use tidewater_model::{GroupId, NodeId, Timestamp};
+use tidewater_model::{DbId, GroupId, NodeId, Timestamp};
 use tidewater_net::Service;
 
 const ANSWER_TIME: Duration = Duration::from_millis(1500);
@@ -39,6 +39,8 @@ enum PeerCall {
     RecentMarks(Marks),
     /// Asks what the node has lately refused work for lack of, as `troubles`.
     Shortages(Since<3, ()>),
+    /// As `Nudge` to a lake node, which then searches the bucket for these databases' files only.
+    LookFor(Since<4, Vec<DbId>>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -84,8 +86,10 @@ impl Control {
                     Some(marks.map(|all| all.into_iter().map(|it| raise(known, it)).collect()));
             }
             PeerCall::Nudge if self.net().my_config().role == Role::Lake => {
-                let has_looked = self.look_at_erasures_here().await;
-                reply.troubles.extend((!has_looked).then(|| UNSEEN.into()));
+                reply.troubles = self.troubles_of_look(None).await;
+            }
+            PeerCall::LookFor(databases) => {
+                reply.troubles = self.troubles_of_look(Some(databases.into_inner())).await;
             }
             PeerCall::Nudge => self.0.driver.wake.notify_one(),
             PeerCall::Replace(nodes) => {
@@ -105,6 +109,10 @@ impl Control {
             }
         }
         reply
+    }
+
+    async fn troubles_of_look(&self, databases: Option<Vec<DbId>>) -> Vec<String> {
+        Vec::from_iter((!self.look_at_erasures_here(databases).await).then(|| UNSEEN.into()))
     }
 
     async fn call_peer(&self, node: NodeId, call: PeerCall, time: Duration) -> Option<PeerReply> {
@@ -158,9 +166,14 @@ impl Control {
         Some(self.call_peer(node, PeerCall::CheckUp(peers.into()), time).await?.checkup)
     }
 
-    pub(crate) async fn look_at_erasures_on(&self, lake: NodeId) -> bool {
+    pub(crate) async fn look_at_erasures_on(
+        &self,
+        lake: NodeId,
+        databases: Option<Since<4, Vec<DbId>>>,
+    ) -> bool {
+        let call = databases.map_or(PeerCall::Nudge, PeerCall::LookFor);
         self.answers(lake).await
-            && (self.call_peer(lake, PeerCall::Nudge, LOOKS_TIME + ANSWER_TIME).await)
+            && (self.call_peer(lake, call, LOOKS_TIME + ANSWER_TIME).await)
                 .is_some_and(|reply| reply.troubles.is_empty())
     }
 

@@ -77,11 +77,36 @@ impl Control {
         }
         let (column, is_of_edges) = (place.column(), matches!(place, Place::Edges));
         let sql = Sql::new(format!(
-            "UPDATE erasures SET {column} = ?, waits_for = iif(?, NULL, waits_for)
+            "UPDATE erasures SET {column} = ?, waits_for = iif(? OR left_edges NOTNULL, NULL, waits_for)
              WHERE db IN (SELECT value FROM json_each(?))"
         ));
         let sql = sql.bind(have_left.then(|| self.now())).bind(is_of_edges).bind(json(&databases));
         self.catalog().write([sql]).await.map(drop)
+    }
+
+    /// Says why these have yet to leave the lake. While they wait for the edges too, that is said instead.
+    pub async fn note_lake_waits_for(&self, databases: &[DbId], why: &str) -> Result<()> {
+        let unsaid =
+            "db IN (SELECT value FROM json_each(?1)) AND left_lake ISNULL AND left_edges NOTNULL
+            AND waits_for IS NOT ?2";
+        let of =
+            |sql: &str| Sql::new(format!("{sql} WHERE {unsaid}")).bind(json(&databases)).bind(why);
+        if databases.is_empty()
+            || self.catalog().read(of("SELECT 1 FROM erasures"), |_| ()).await?.is_empty()
+        {
+            return Ok(());
+        }
+        self.catalog().write([of("UPDATE erasures SET waits_for = ?2")]).await.map(drop)
+    }
+
+    /// The erased databases under whose names the audit trail has a restore, in order.
+    pub async fn erased_after_restores(&self) -> Result<Vec<DbId>> {
+        let sql = Sql::new(
+            "SELECT erasures.db FROM erasures CROSS JOIN databases d ON d.id = erasures.db WHERE EXISTS (
+                SELECT 1 FROM audit INDEXED BY audit_by_db WHERE audit.db = d.name AND action = 'restore')
+             ORDER BY erasures.db",
+        );
+        self.catalog().read(sql, |row| row.get()).await
     }
 
     pub fn begin_edge_purge(&self, batch: SnapshotId, began: Timestamp) -> EdgePurge {

@@ -4,16 +4,16 @@
 //! From then on the erasure completes by itself, for as long as any node or the bucket remembers it.
 
 use crate::History;
-use crate::cleared::Marks;
 use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::time::{Duration, Instant};
-use tidewater_control::{Body, EdgePurge, Place, Segments};
-use tidewater_lake::Register;
-use tidewater_lake::manifest::ErasureBatch;
-use tidewater_model::{Code, DbId, Result, SnapshotId};
+use std::time::Duration;
+use tidewater_control::{Asked, Body, EdgePurge, Place, Segments};
+use tidewater_lake::manifest::{ErasureBatch, Head};
+use tidewater_lake::{CATALOG_SQL, Register};
+use tidewater_model::updates::Since;
+use tidewater_model::{Code, DbId, Result, SnapshotId, Timestamp};
 
 const WRITTEN_TOGETHER: usize = 1000;
 /// Each call to an edge names the last so many finished erasures, in case that edge was put back.
@@ -21,6 +21,20 @@ const MOST_REPEATED: usize = 10_000;
 /// The committer's node looks at the erasures this many times in `lake.erase_seconds`, within these bounds.
 const LOOKS: u32 = 1000;
 const LOOK_TIME: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(20));
+
+const WAITS_FOR_MENDING: &str =
+    "a damaged file of the lake may have its rows: mend the file that `tidewater status` names";
+const WAITS_FOR_PURGE: &str = "the catalog's past has SQL from restores under Tidewater 0.4.0 or earlier, which is being purged";
+const WAITS_FOR_FINALIZING: &str = "the catalog's past has SQL from restores under Tidewater 0.4.0 or \
+    earlier, which can be purged only after `tidewater cluster finalize`";
+
+/// What the committer's node remembers between its looks at the erasures.
+#[derive(Default)]
+struct Tending {
+    edges: Option<EdgePurge>,
+    /// Whether the catalog's past has restores' SQL, and when the lake had last been recovered then.
+    has_restores_sql: Option<(bool, Timestamp)>,
+}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -103,10 +117,10 @@ impl History {
 
     pub(crate) async fn keep_erasing(self) {
         let control = &self.0.control;
-        let (net, mut edges, mut marks) = (control.router().net(), None, Marks::default());
+        let (net, mut tending) = (control.router().net(), Tending::default());
         loop {
-            let began = Instant::now();
-            let tended = self.tend_erasures(&mut marks, &mut edges).await;
+            let (began, asked) = control.begin_look_at_erasures();
+            let tended = self.tend_erasures(&mut tending, asked).await;
             control.note_look_at_erasures(began, matches!(tended, Ok(true)));
             if let Err(error) = &tended
                 && net.erased().count() > 0
@@ -123,22 +137,15 @@ impl History {
     }
 
     /// Says whether this is the node that sees to them, and has any.
-    async fn tend_erasures(
-        &self,
-        marks: &mut Marks,
-        edges: &mut Option<EdgePurge>,
-    ) -> Result<bool> {
+    async fn tend_erasures(&self, tending: &mut Tending, asked: Asked) -> Result<bool> {
         let (control, lake) = (&self.0.control, &self.0.lake);
         let net = control.router().net();
         let head = lake.head().await;
-        if !head.as_ref().is_ok_and(|it| it.committer == net.me()) {
-            *marks = Marks::default();
-        }
         // A store that was put back has the bytes again, long before it is reseeded.
         if head.is_err() && net.erased().count() > 0 && lake.is_behind().await? {
             let (stored, head) = lake.as_stored().await?;
             let register = stored.erasures(&head).await?;
-            self.note_what_left_the_lake(head.erasures.cleared_to, &register, false).await?;
+            self.note_what_returned(&head, &register, &[]).await?;
         }
         let head = head?;
         if head.shards.is_empty() {
@@ -146,16 +153,14 @@ impl History {
         } else if head.committer != net.me() {
             return Ok(false);
         }
-        let cleared_to = marks.clear(lake, &head).await;
         if head.erasures.recent.is_empty() {
-            return cleared_to.map(|_| false);
+            return Ok(false);
         }
         let register = lake.erasures(&head).await?;
         self.remind_of_erasures(&register).await?;
-        if let Ok(cleared_to) = cleared_to {
-            self.note_what_left_the_lake(cleared_to, &register, true).await?;
-        }
-        self.purge_edges(head.erasures.batch, &register, edges).await.and(cleared_to.map(|_| true))
+        let noted = self.note_what_left_the_lake(&head, &register, tending, asked).await;
+        self.purge_edges(head.erasures.batch, &register, &mut tending.edges).await?;
+        noted.map(|()| true)
     }
 
     async fn purge_edges(
@@ -218,25 +223,91 @@ impl History {
         Ok(unsettled)
     }
 
-    /// A store that is not `in_step` can only show that bytes have come back.
-    async fn note_what_left_the_lake(
+    /// The erased databases whose values a restore's SQL in the catalog's past may quote. If there are
+    /// any, this begins the purge of that SQL.
+    async fn quoted_in_catalog(
         &self,
-        cleared_to: SnapshotId,
+        head: &Head,
         register: &Register,
-        in_step: bool,
-    ) -> Result<()> {
+        tending: &mut Tending,
+    ) -> Result<Vec<DbId>> {
+        let (control, lake) = (&self.0.control, &self.0.lake);
+        let known =
+            tending.has_restores_sql.filter(|it| it.1 == head.recovered_at()).map(|it| it.0);
+        let has_begun = register.of(CATALOG_SQL).is_some();
+        if register.is_cleared(CATALOG_SQL, &head.erasures) || !has_begun && known == Some(false) {
+            return Ok(Vec::new());
+        }
+        let restored = control.erased_after_restores().await?;
+        if restored.is_empty() || has_begun {
+            return Ok(restored);
+        }
+        let has_sql = known.is_some() || lake.has_restores_sql().await?;
+        tending.has_restores_sql = Some((has_sql, head.recovered_at()));
+        // An earlier version would end the batch without purging anything.
+        if has_sql && can_purge_catalog(head) {
+            control.router().net().learn_of_erasure(CATALOG_SQL);
+            lake.commit_erasures().await?;
+        }
+        Ok(if has_sql { restored } else { Vec::new() })
+    }
+
+    /// Makes the erasures incomplete again that `head` has not cleared, and gives all that have yet to
+    /// leave the lake. The `quoted` ones are among those.
+    async fn note_what_returned(
+        &self,
+        head: &Head,
+        register: &Register,
+        quoted: &[DbId],
+    ) -> Result<Vec<DbId>> {
         let control = &self.0.control;
         let mut waiting = control.yet_to_leave(Place::Lake).await?;
         let mut returned = control.router().net().erased().after(0);
-        let has_left = |db: &DbId| register.had_ended_by(*db, cleared_to);
-        returned.retain(|db| !has_left(db) && waiting.binary_search(db).is_err());
-        waiting.retain(|db| in_step && has_left(db));
+        returned.retain(|db| waiting.binary_search(db).is_err());
+        let is_uncleared = |db: &mut DbId| !register.is_cleared(*db, &head.erasures);
+        let put_back = Vec::from_iter(returned.extract_if(.., is_uncleared));
+        control.note_left(Place::Edges, &put_back, false).await?;
+        returned.retain(|db| quoted.binary_search(db).is_ok());
+        returned.extend(put_back);
         control.note_left(Place::Lake, &returned, false).await?;
-        control.note_left(Place::Edges, &returned, false).await?;
-        if in_step {
-            let unsettled = self.settle_forks().await?;
-            waiting.retain(|db| !unsettled.contains(db));
+        waiting.extend(returned);
+        Ok(waiting)
+    }
+
+    async fn note_what_left_the_lake(
+        &self,
+        head: &Head,
+        register: &Register,
+        tending: &mut Tending,
+        asked: Asked,
+    ) -> Result<()> {
+        let (control, lake) = (&self.0.control, &self.0.lake);
+        let quoted = self.quoted_in_catalog(head, register, tending).await?;
+        let mut waiting = self.note_what_returned(head, register, &quoted).await?;
+        let why = if can_purge_catalog(head) { WAITS_FOR_PURGE } else { WAITS_FOR_FINALIZING };
+        let held = head.erasures.held();
+        let only_quoted = Vec::from_iter(quoted.iter().copied().filter(|db| !held.contains(db)));
+        control.note_lake_waits_for(&only_quoted, why).await?;
+        control.note_lake_waits_for(held, WAITS_FOR_MENDING).await?;
+
+        let mut searched = asked.databases.clone();
+        searched.extend(register.of(CATALOG_SQL).map(|_| DbId::CATALOG));
+        if (asked.is_for_all || !asked.databases.is_empty())
+            && lake.delete_returned((!asked.is_for_all).then_some(&searched)).await?
+        {
+            // Their bytes may have left only now.
+            waiting.extend(asked.databases);
         }
+        let unsettled = self.settle_forks().await?;
+        waiting.retain(|db| {
+            register.is_cleared(*db, &head.erasures)
+                && !unsettled.contains(db)
+                && !quoted.contains(db)
+        });
         control.note_left(Place::Lake, &waiting, true).await
     }
+}
+
+fn can_purge_catalog(head: &Head) -> bool {
+    Since::<4, _>::new(head.version, ()).is_some()
 }

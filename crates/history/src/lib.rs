@@ -10,7 +10,6 @@
 mod apps;
 mod cache;
 mod clashes;
-mod cleared;
 mod copy;
 mod counterparts;
 mod dropped;

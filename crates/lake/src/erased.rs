@@ -5,8 +5,11 @@
 //! [`Lake::check_erased`] refuses one whose answer would differ for it. The bytes go later, in
 //! [`crate::compact`].
 
+mod catalog_sql;
 mod uncommitted;
 
+pub use catalog_sql::CATALOG_SQL;
+pub(crate) use catalog_sql::has_restores_sql;
 pub(crate) use uncommitted::Uncommitted;
 pub use uncommitted::is_uncommitted;
 
@@ -76,6 +79,11 @@ impl Register {
 
     pub fn had_ended_by(&self, db: DbId, snapshot: SnapshotId) -> bool {
         self.ends.get(&db).is_some_and(|end| *end <= snapshot)
+    }
+
+    /// Whether a `head` with these erasures says that no object has the database's bytes.
+    pub fn is_cleared(&self, db: DbId, erasures: &Erasures) -> bool {
+        self.had_ended_by(db, erasures.cleared_to) && erasures.held().binary_search(&db).is_err()
     }
 
     /// Those after one snapshot, up to another.

@@ -36,7 +36,7 @@ mod write_off;
 
 pub use backup::{CheckedCopy, Depth, check_copy};
 pub use compact::imagined;
-pub use erased::{Register, is_uncommitted, was_erased};
+pub use erased::{CATALOG_SQL, Register, is_uncommitted, was_erased};
 pub use files::{Lacking, Suffixes, is_containing_panics, is_wide};
 pub use finalize::check_head_version;
 pub use inherited::{FindGap, awaits_comparison};

@@ -36,6 +36,7 @@ const PUT_ERROR_TIME: Duration = Duration::from_secs(60);
 /// How often, and for how long, a reader looks for the first commit since this node started. That
 /// may have to take over from a committer that is gone.
 const FIRST_COMMIT: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(8));
+const UNREADABLE: &str = "can't be read";
 const FAILED_TO: &str = "the object store failed to";
 /// S3's code for a range that an object is too short for.
 const PAST_THE_END: &str = "InvalidRange";
@@ -72,8 +73,14 @@ impl Fault {
         matches!(self, Self::Failed(error) if error.message.ends_with(crate::damage::ADVICE))
     }
 
+    /// Whether the store gave an object, but its bytes make no sense.
+    pub fn is_unreadable(&self) -> bool {
+        self.is_damage()
+            || matches!(self, Self::Failed(error) if error.message.contains(UNREADABLE))
+    }
+
     pub fn unreadable(path: &Path, cause: impl std::fmt::Display) -> Self {
-        Code::Unavailable.error(format!("the lake's object {path} can't be read: {cause}")).into()
+        Code::Unavailable.error(format!("the lake's object {path} {UNREADABLE}: {cause}")).into()
     }
 }
 
@@ -191,7 +198,7 @@ impl Objects {
         fault.is_damage() || matches!(fault, Fault::Gone(path) if self.damage.has(path))
     }
 
-    async fn find(&self, path: &Path) -> Outcome<()> {
+    pub async fn find(&self, path: &Path) -> Outcome<()> {
         let look = self.store.get_opts(path, get_options(path).with_head(true));
         request("find", path, look).await.map(drop)
     }
@@ -400,7 +407,9 @@ impl Objects {
         if head.snapshot > latest.snapshot {
             // The numbers of lost records and versions are given out again.
             let was_reseeded = head.reseeded_at() != latest.reseeded_at();
-            if was_reseeded || head.erasures.cleared_to != latest.erasures.cleared_to {
+            let [cleared, was_cleared] =
+                [head, &*latest].map(|it| (it.erasures.cleared_to, it.erasures.held()));
+            if was_reseeded || cleared != was_cleared {
                 self.cache.clear();
             }
             *latest = head.clone();

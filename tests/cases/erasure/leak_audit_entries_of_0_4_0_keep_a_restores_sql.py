@@ -10,6 +10,7 @@ import json
 from harness import BINARY, finish, now, until
 from operator_kit import CONTROL, JOBS, release
 from operators_kit import erasure, files_with, quiet, started
+from update_kit import roll
 
 SECRET = "the-erased-customers-address"
 
@@ -25,11 +26,8 @@ with started(
     if not CONTROL:
         s.manage("POST", "history/acme/restore", {"at": before})
         assert SECRET in json.dumps(s.manage("GET", "audit?db=acme"))
-    s.binary = BINARY
-    for name in s.named():
-        s.stop(name)
-        s.start(name)
-        s.settle()
+    roll(s, BINARY)
+    s.must("cluster", "finalize")
 
     s.must("db", "erase", "acme", "--yes")
     assert until(lambda: erasure(s, "acme")["complete"], 60)

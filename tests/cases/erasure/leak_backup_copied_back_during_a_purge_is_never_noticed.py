@@ -1,6 +1,6 @@
 """A backup's objects are copied into the bucket at the end of a purge, and the erasure is complete with its rows there.
 
-ER3. The copy comes after the batch's last listing, and while the old mark is still there, so it brings back no mark.
+ER3. The copy comes just after the purge has deleted those objects.
 With --control, nothing is copied.
 """
 
@@ -23,17 +23,17 @@ with cluster(*store.flags(), *quickly(), "--lakes", 1) as c:
     c.publish("field", 1, JOBS)
     c.create("acme", "field")
     c.rows("acme", f"INSERT INTO jobs VALUES (1, '{SECRET}')")
-    assert until(lambda: holders() and any("cleared/" in key for key in objects()), 60)
+    assert until(holders, 60)
     backup, copied = objects(), threading.Event()
 
-    def copy_at_the_new_mark(request: Request) -> bool:
-        if request.command == "PUT" and "cleared/" in request.key and request.key not in backup:
+    def copy_once_they_are_gone(_: Request) -> bool:
+        if not copied.is_set() and not holders():
             with store.lock:
                 store.objects.update({} if CONTROL else backup | store.objects)
             copied.set()
         return False
 
-    store.meddle = copy_at_the_new_mark
+    store.meddle = copy_once_they_are_gone
     erase(c, "acme")
     assert completes(c, "acme") and copied.is_set()
     finish(not holders(), f"the erasure is complete, and these have its rows: {holders()}")

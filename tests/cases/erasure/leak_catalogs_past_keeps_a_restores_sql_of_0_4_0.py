@@ -4,9 +4,9 @@ ER3. It is in the lake's past of the catalog, which no read gives. With --contro
 """
 
 from erasure_kit import SECRET, parquet_values
-from harness import BINARY, finish, now
+from harness import BINARY, finish, now, until
 from operator_kit import CONTROL, JOBS, release
-from operators_kit import erasure_becomes, quiet, started
+from operators_kit import erasure, erasure_becomes, quiet, started
 from update_kit import roll
 
 SETTINGS = ("[lake]", "[lake]\nerase_seconds = 10")
@@ -22,7 +22,12 @@ with started({"us-east": 3}, SETTINGS, binary=release("0.4.0")) as s:
         s.manage("POST", "history/acme/restore", {"at": before})
     roll(s, BINARY)
     s.must("db", "erase", "acme", "--yes")
+    if not CONTROL:
+        assert until(lambda: "cluster finalize" in str(erasure(s, "acme")["waits_for"]), 60)
+        assert not erasure(s, "acme")["complete"]
+        s.must("cluster", "finalize")
     assert erasure_becomes(s, "acme", complete=True)
+    assert CONTROL or s.manage("GET", "audit?db=acme&action=restore")["entries"]
     s.stop()
     objects = [it.read_bytes() for it in (s.data("store-1") / "objects").iterdir()]
     left = sum(SECRET.encode() in piece for it in objects for piece in [it, *parquet_values(it)])

@@ -31,14 +31,11 @@ with started({"us-east": 3}, SETTINGS, binary=release("0.4.0")) as s:
         quiet(s)
         s.manage("POST", "lake/compact", {})
     assert not files_with(s, SECRET, "store")
-    s.binary = BINARY
-    s.stop("lake")
-    s.start()
+    roll(s, BINARY)
     alarms: set[str] = set()
     for _ in range(50):
         time.sleep(0.2)
         alarms |= {it for it in s.problems() if "erased" in it}
-    roll(s, BINARY)
     assert erasure_becomes(s, "acme", complete=True)
     after = erasure(s, "acme")
     finish(

@@ -67,7 +67,11 @@ pub async fn read(
             (size, range, Body::from_stream(bytes.chain(stream::iter(rest))))
         }
         None => {
-            let object = lake.object(folder.path(&file)).await.inspect_err(start_afresh)?;
+            let object = match super::sweep::has_rows(&file) {
+                true => lake.object_with_rows(folder.path(&file)).await,
+                false => lake.object(folder.path(&file)).await,
+            };
+            let object = object.inspect_err(start_afresh)?;
             let Wrapped(bytes) = &*object.ok_or_else(gone)?;
             let range = range_of(bytes.len() as u64)?;
             let body = bytes.slice(range.start as usize..range.end as usize);

@@ -31,10 +31,15 @@ async fn delete_before(store: &dyn ObjectStore, oldest_kept: Timestamp) {
     }
 }
 
+/// Whether a publication's own file of this name has users' rows.
+pub(super) fn has_rows(name: &str) -> bool {
+    name.starts_with("rows-")
+}
+
 pub(super) fn has_rows_from_before(path: &Path, snapshot: SnapshotId) -> bool {
     let published = || path.as_ref().split('/').nth(2)?.split_once('-')?.0.parse().ok();
     is_ours(path)
-        && path.filename().is_some_and(|name| name.starts_with("rows-"))
+        && path.filename().is_some_and(has_rows)
         && published().is_some_and(|published| SnapshotId(published) < snapshot)
 }
 

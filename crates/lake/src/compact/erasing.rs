@@ -12,7 +12,8 @@ use object_store::path::Path;
 use rustc_hash::FxHashSet;
 use std::time::Duration;
 use tidewater_model::planted::planted;
-use tidewater_model::{Code, Result, ShardId, SnapshotId, Timestamp};
+use tidewater_model::updates::Since;
+use tidewater_model::{Code, DbId, ShardId, SnapshotId, Timestamp};
 
 /// A batch begins once its oldest erasure has used this fraction of its time. The longer it gathers,
 /// the fewer times each file is written.
@@ -31,14 +32,15 @@ type Suspect = (ObjectId, Path);
 /// It is only in memory: a node that takes over starts again.
 #[derive(Default)]
 pub(super) struct Clearing {
-    /// With the lake's last reseed, as a store that was put back has the old files again.
-    batch: (ErasureBatch, Timestamp),
+    /// The batch, how far it has come, and the lake's last reseed, as a store that was put back has the
+    /// old files again.
+    of: (ErasureBatch, SnapshotId, Vec<DbId>, Timestamp),
+    /// The databases that a damaged file keeps, once the purge has come as far as it can.
+    held: Option<Vec<DbId>>,
+    /// The files in use that were found clean beside a damaged one.
+    clean: FxHashSet<ObjectId>,
     rounds: u32,
     stage: Stage,
-    /// When the youngest object of the first listing was born. A batch's old files are no younger.
-    youngest: Option<Timestamp>,
-    /// The objects of the last listing that were in use, and so are clean.
-    spared: FxHashSet<Path>,
 }
 
 #[derive(Default)]
@@ -63,7 +65,7 @@ impl Lake {
         self.compactor.copies.get_or_init(|| (folder, is_older));
     }
 
-    fn erasure_patience(&self) -> Duration {
+    pub(super) fn erasure_patience(&self) -> Duration {
         self.options.config.erase_time() / PATIENCE_DIVISOR
     }
 
@@ -71,10 +73,17 @@ impl Lake {
         self.commit_erasures().await?;
         self.end_erasures(&self.objects.latest()).await?;
         let head = self.objects.latest();
-        match head.erasures.is_purging() {
-            true if self.clear(&head).await? => {
-                self.offer_erasing(Erasing::Cleared(head.erasures.batch.to)).await
-            }
+        if head.erasures.has_rows_to_purge()
+            && let Some(held) = self.clear(&head).await?
+        {
+            let to = head.erasures.batch.to;
+            let but = Since::new(head.version, (to, held)).filter(|it| !it.1.is_empty());
+            return self.offer_erasing(but.map_or(Erasing::Cleared(to), Erasing::ClearedBut)).await;
+        }
+        // A new batch would start over a clearing of the held databases.
+        let is_clearing = head.erasures.has_rows_to_purge()
+            && self.compactor.clearing.lock().await.held.is_some();
+        match head.erasures.is_purging() || is_clearing {
             true => Ok(()),
             false => self.begin_batch(&head).await,
         }
@@ -110,67 +119,35 @@ impl Lake {
         }
     }
 
-    /// For a bucket that may have the last batch's old files again. It is repeated until it says that they are
-    /// gone. On the node that has just deleted them, that takes only a listing, unless some have come back.
-    pub async fn clear_again(&self, head: &Head) -> Result<bool> {
-        if head.erasures.is_purging() || !self.clear(head).await? {
-            return Ok(false);
+    /// Once it is done, it gives the databases that are held.
+    async fn clear(&self, head: &Head) -> Outcome<Option<Vec<DbId>>> {
+        let (clearing, erasures) = (&mut *self.compactor.clearing.lock().await, &head.erasures);
+        let batch = erasures.batch;
+        let of = (batch, erasures.cleared_to, erasures.held().to_vec(), head.recovered_at());
+        if clearing.of != of {
+            *clearing = Clearing { of, ..Clearing::default() };
         }
-        let mut clearing = self.compactor.clearing.lock().await;
-        if clearing.batch != (head.erasures.batch, head.recovered_at()) {
-            return Ok(false);
+        if clearing.held.is_none() {
+            let held = self.held_by_damage(head, &mut clearing.clean).await?;
+            clearing.held = held.filter(|held| erasures.is_purging() || held != erasures.held());
         }
-        let is_back = |(id, path): &Suspect| {
-            Some(id.born) <= clearing.youngest && !clearing.spared.contains(path)
-        };
-        let is_clear = !self.list_own().await?.iter().any(is_back);
-        if !is_clear {
-            // No job reads what has come back, so one round is enough.
-            clearing.rounds = ROUNDS - 1;
-        }
-        Ok(is_clear)
-    }
-
-    /// Has the next [`Lake::clear_again`] start afresh, unless a later batch has begun meanwhile.
-    pub async fn forget_clearing(&self, head: &Head) {
-        let mut clearing = self.compactor.clearing.lock().await;
-        if clearing.batch.0 == head.erasures.batch {
-            *clearing = Clearing::default();
-        }
-    }
-
-    /// Says whether it is done.
-    async fn clear(&self, head: &Head) -> Outcome<bool> {
-        let (mut clearing, batch) = (self.compactor.clearing.lock().await, head.erasures.batch);
-        if clearing.batch != (batch, head.recovered_at()) {
-            for shard in head.shard_ids().filter(|_| head.erasures.is_purging()) {
-                if !self.is_purged(head, shard).await? {
-                    return Ok(false);
-                }
-            }
-            *clearing = Clearing { batch: (batch, head.recovered_at()), ..Clearing::default() };
-        }
-        let clearing = &mut *clearing;
+        let Some(held) = clearing.held.clone() else { return Ok(None) };
         while clearing.rounds < ROUNDS && !planted("keep-replaced-files") {
             clearing.stage = match &mut clearing.stage {
                 Stage::Unlisted => {
-                    let (own, others) = (self.list_own().await?, self.list_copies(batch).await?);
-                    let births = own.iter().map(|(id, _)| id.born);
-                    clearing.youngest.get_or_insert(births.fold(batch.began, Timestamp::max));
-                    clearing.spared = own.iter().map(|(_, path)| path.clone()).collect();
+                    let (own, others) = (self.list_own().await?, self.list_copies(batch.to).await?);
                     Stage::Listed { own, others, since: self.now() }
                 }
                 Stage::Listed { own, others, since } => {
                     if !self.narrow_to_garbage(own, batch, *since).await? {
-                        return Ok(false);
+                        return Ok(None);
                     }
                     let grace = Duration::from_secs(self.options.in_force().grace_seconds);
                     let grace = grace.max(self.options.public_grace).min(self.erasure_patience());
-                    own.iter().for_each(|(_, path)| _ = clearing.spared.remove(path));
                     let garbage = own.drain(..).map(|it| it.1).chain(others.drain(..)).collect();
                     Stage::InGrace { garbage, until: self.now().plus(grace) }
                 }
-                Stage::InGrace { until, .. } if self.now() < *until => return Ok(false),
+                Stage::InGrace { until, .. } if self.now() < *until => return Ok(None),
                 Stage::InGrace { garbage, .. } => {
                     *garbage = Vec::from_iter(self.objects.delete(garbage.clone()).await?);
                     if let Some(kept) = garbage.first() {
@@ -183,26 +160,29 @@ impl Lake {
                 }
             };
         }
-        Ok(true)
+        if held.is_empty() {
+            return Ok(Some(held));
+        }
+        // Nothing stops an older job from committing in a lane that is not marked as purged.
+        let still = self.held_by_damage(&self.objects.latest(), &mut clearing.clean).await?;
+        if still.is_some_and(|still| still.iter().all(|db| held.contains(db))) {
+            return Ok(Some(held));
+        }
+        *clearing = Clearing::default();
+        Ok(None)
     }
 
-    /// The bucket may be shared, so it takes only objects with exactly one of the lake's own names.
     async fn list_own(&self) -> Outcome<Vec<Suspect>> {
-        let own = |path: Path| {
-            let id = ObjectId::from_path(&path)?;
-            let number = path.parts().nth(1)?.as_ref().parse().ok();
-            let named = ObjectId { offset: number.is_none().then_some(0), ..id };
-            let shard = number.map(|number| ShardId { number, ..ShardId::WHOLE });
-            (named.path(shard, Kind::Parquet) == path).then_some((id, path))
-        };
-        Ok(self.objects.list(SHARDS_FOLDER).await?.into_iter().filter_map(own).collect())
+        let listed = self.objects.list(SHARDS_FOLDER).await?.into_iter();
+        Ok(listed.filter_map(|path| Some((own_file(&path)?, path))).collect())
     }
 
-    async fn list_copies(&self, batch: ErasureBatch) -> Outcome<Vec<Path>> {
+    /// Those that may have rows from before a snapshot.
+    pub(super) async fn list_copies(&self, before: SnapshotId) -> Outcome<Vec<Path>> {
         let mut others = Vec::new();
         if let Some((folder, is_older)) = self.compactor.copies.get() {
             others = self.objects.list(folder).await?;
-            others.retain(|path| is_older(path, batch.to));
+            others.retain(|path| is_older(path, before));
         }
         Ok(others)
     }
@@ -238,4 +218,14 @@ impl Lake {
         suspects.retain(|(id, path)| !used.contains(id) || is_old_bundle(id, path));
         Ok(suspects.iter().all(|(id, _)| id.born < head.fence && !used.contains(id)))
     }
+}
+
+/// The id of a Parquet file or a bundle. The bucket may be shared, so the object must have exactly one of
+/// the lake's own names.
+pub(super) fn own_file(path: &Path) -> Option<ObjectId> {
+    let id = ObjectId::from_path(path)?;
+    let number = path.parts().nth(1)?.as_ref().parse().ok();
+    let named = ObjectId { offset: number.is_none().then_some(0), ..id };
+    let shard = number.map(|number| ShardId { number, ..ShardId::WHOLE });
+    (named.path(shard, Kind::Parquet) == *path).then_some(id)
 }

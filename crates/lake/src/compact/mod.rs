@@ -5,11 +5,13 @@
 
 mod archive;
 mod columns;
+mod doomed;
 mod earlier;
 mod edit;
 mod ended;
 mod erasing;
 mod file_copy;
+mod held;
 pub mod imagined;
 mod job;
 mod lanes;
@@ -22,6 +24,7 @@ mod policy;
 mod policy_tests;
 mod purge;
 mod purge_layers;
+mod returned;
 mod run_writer;
 mod scrub;
 mod shred;
@@ -77,6 +80,7 @@ pub(crate) struct Compactor {
     recalled: tokio::sync::OnceCell<()>,
     clearing: tokio::sync::Mutex<erasing::Clearing>,
     copies: std::sync::OnceLock<erasing::Copies>,
+    returned: Mutex<returned::Returned>,
 }
 
 /// Keeps one node's jobs in a shard from doing the same work twice.
@@ -103,7 +107,7 @@ impl Default for Compactor {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = || Pool::new((cores / 2).clamp(1, 4));
-        let (shards, unused, recalled, clearing, copies) = Default::default();
+        let (shards, unused, recalled, clearing, copies, returned) = Default::default();
         Self {
             shards,
             shredders: threads(),
@@ -113,6 +117,7 @@ impl Default for Compactor {
             recalled,
             clearing,
             copies,
+            returned,
         }
     }
 }
@@ -249,9 +254,15 @@ impl Lake {
             Chore::Lanes(shard) => while is_mine(shard) && self.tend_lanes(shard, false).await? {},
             Chore::Purge(shard) => while is_mine(shard) && self.purge_next(shard).await? {},
             Chore::Erasures => self.tend_erasures().await?,
-            Chore::SweepShard(shard) => self.sweep_shard(shard).await?,
+            Chore::SweepShard(shard) => {
+                self.sweep_shard(shard).await?;
+                self.delete_returned_to(shard).await?;
+            }
             Chore::Horizon => self.move_horizon().await?,
-            Chore::SweepShared => self.sweep_shared().await?,
+            Chore::SweepShared => {
+                self.sweep_shared().await?;
+                self.delete_returned_by_name().await?;
+            }
             Chore::Delete(shard) => self.delete_due(shard).await?,
             Chore::RecheckDamage => self.recheck_damage().await,
             Chore::Scrub => while self.scrub_next().await? {},

@@ -5,18 +5,19 @@
 //! finds all its files clean, and no job that read it before that may commit afterwards.
 //!
 //! Beside a damaged shared file, the others are [purged where they lie](super::purge_layers) before any lane is marked.
+//! A damaged file that may have such rows stays, and its lane is not marked until it has been mended.
 
+use super::doomed::{Doomed, Find};
 use super::edit::{Edit, LaneEdit};
 use super::run_writer::time_for;
-use crate::files::{Columns, OpenFile, log};
-use crate::layout::Envelope;
+use crate::files::{Columns, OpenFile};
 use crate::manifest::{File, Head, Lane, LaneFiles, ObjectId, Run, ShardManifest};
-use crate::objects::Outcome;
+use crate::objects::{Fault, Outcome};
 use crate::read::plan::fresh_files;
-use crate::{ALL_DATABASES, Lake, Register};
+use crate::{Lake, Register};
 use arrow::array::{BooleanArray, RecordBatch};
 use rustc_hash::FxHashSet;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 use tidewater_model::{DbId, ShardId, SnapshotId};
@@ -54,7 +55,7 @@ impl LanePurge {
 }
 
 /// A long job's files are left out. They are clean if its inputs are, and go if any is replaced.
-fn suspects(lane: &LaneFiles, batch: SnapshotId) -> impl Iterator<Item = &File> {
+pub(super) fn suspects(lane: &LaneFiles, batch: SnapshotId) -> impl Iterator<Item = &File> {
     let runs = lane.runs.iter().filter(move |run| run.span.first <= batch);
     lane.bases.iter().chain(runs).flat_map(|run: &Run| &run.files)
 }
@@ -65,28 +66,20 @@ pub(super) struct Sieve {
     pub shard: ShardId,
     pub lane: Lane,
     /// Of any shard, as an inherited file has others' rows too.
-    pub erased: BTreeSet<DbId>,
-}
-
-/// The log keeps a database's positions, so that no late shipment brings it back.
-pub(super) fn is_erasable(lane: Lane, rowid: i64) -> bool {
-    lane.is_data() || (lane == Lane::Log && rowid == log::OWN_SCHEMA_ROW)
+    pub erased: Doomed,
 }
 
 impl Sieve {
-    pub fn may_be_in(&self, file: &File, databases: RangeInclusive<DbId>) -> bool {
-        let is_shared = file.id.inherited.is_some();
-        (self.lane.is_data() || self.lane == Lane::Log)
-            && self.erased.range(databases).any(|db| is_shared || self.shard.holds(*db))
-    }
-
-    fn erased_rows<'a>(&'a self, batch: &'a RecordBatch) -> impl Iterator<Item = bool> {
-        let rows = batch.databases().iter().zip(batch.longs(Envelope::Rowid));
-        rows.map(|(db, rowid)| is_erasable(self.lane, *rowid) && self.erased.contains(&DbId(*db)))
+    /// The databases whose rows a file may have, by its bounds.
+    pub fn may_be_in(&self, file: &File) -> impl Iterator<Item = DbId> {
+        let (is_shared, has_any) =
+            (file.id.inherited.is_some(), self.lane.is_data() || self.lane == Lane::Log);
+        let within = self.erased.among(file.first_db..=file.last_db);
+        within.filter(move |db| has_any && (is_shared || self.shard.holds(*db)))
     }
 
     fn sift(&self, batch: &RecordBatch) -> RecordBatch {
-        let rows = self.erased_rows(batch).zip(batch.databases());
+        let rows = self.erased.rows(batch).zip(batch.databases());
         let kept = rows.map(|(is_erased, db)| !is_erased && self.shard.holds(DbId(*db)));
         arrow::compute::filter_record_batch(batch, &BooleanArray::from_iter(kept))
             .expect("a flag for each row")
@@ -113,7 +106,7 @@ impl Lake {
         let mut clean = jobs.purge.lock().await;
         let head = self.objects.latest();
         let batch = head.erasures.batch.to;
-        if !head.erasures.is_purging() {
+        if !head.erasures.has_rows_to_purge() {
             clean.clear();
             return Ok(false);
         }
@@ -121,15 +114,21 @@ impl Lake {
             (self.objects.register(&head).await?, self.manifest(&head, shard).await?);
         let has_damage = self.layers_to_set_aside(shard, &manifest) > 0;
         let are_clean = has_clean_layers(&manifest, batch);
+        // A damaged file fails every time, and must not hold up the others.
+        let mut failure = None;
         if self.has_fresh_rows_to_purge(&head, shard).await? || !(are_clean || has_damage) {
             // Such fresh files are due anyway, and only a job that isn't forced sets layers aside.
             return self.shred_next(shard, if has_damage { SnapshotId(0) } else { batch }).await;
         } else if !are_clean {
-            let sieve = sieve(&register, shard, Lane::Own, head.erasures.cleared_to..=batch);
-            if let Some(committed) = self.purge_layers(&head, &manifest, sieve, &mut clean).await? {
-                return Ok(committed);
+            let sieve = Sieve { shard, lane: Lane::Own, erased: uncleared(&register, &head) };
+            match self.purge_layers(&head, &manifest, sieve, &mut clean).await {
+                Ok(Some(committed)) => return Ok(committed),
+                Err(fault) if fault.is_damage() => failure = Some(fault),
+                outcome => drop(outcome?),
             }
         }
+        // Once a damaged layer is mended, its rows will come into the lanes.
+        let may_mark = failure.is_none();
         let (mut lots, mut room) = (Vec::new(), (COMMIT_FILES, COMMIT_BYTES));
         for (lane, recent) in manifest.lanes.iter().filter(|(_, it)| it.purged_to < batch) {
             let (files, clean) =
@@ -139,61 +138,74 @@ impl Lake {
         }
         // They share a commit, so each must outlast the fence for as long as all take.
         let time = lots.iter().flat_map(|it| &it.1).map(|it| time_for(it.rows, it.bytes)).sum();
-        // A lane with a damaged file fails every time, and must not hold up the others.
-        let (mut edits, mut failure) = (Vec::new(), None);
+        let mut edits = Vec::new();
         for (sieve, lot) in lots {
             let (lane, pool) = (sieve.lane, &self.compactor.long_mergers);
             let clean = clean.entry((batch, lane)).or_default();
-            let (checked, job) = (lot.clone(), self.clone().purge_files(sieve, lot, time));
-            let replaced = match checked.is_empty() {
-                true => Ok(BTreeMap::new()),
-                false => self.on_one_of((pool, 0), job).await,
+            let purged = match lot.is_empty() {
+                true => Ok(Purged::default()),
+                false => {
+                    self.on_one_of((pool, 0), self.clone().purge_files(sieve, lot, time)).await
+                }
             };
-            let Ok(replaced) = replaced.map_err(|fault| failure = Some(fault)) else { continue };
-            clean.extend(checked.iter().map(|it| it.id).filter(|id| !replaced.contains_key(id)));
-            clean.extend(replaced.values().flatten().map(|new| new.id));
-            edits
-                .push((lane, LaneEdit::Purge(LanePurge { batch, replaced, clean: clean.clone() })));
+            let Ok(purged) = purged.map_err(|fault| failure = Some(fault)) else { continue };
+            let (replaced, may_mark) = (purged.replaced, may_mark && purged.damage.is_none());
+            failure = purged.damage.or(failure);
+            clean.extend(
+                purged.clean.into_iter().chain(replaced.values().flatten().map(|new| new.id)),
+            );
+            if may_mark || !replaced.is_empty() {
+                let batch = if may_mark { batch } else { SnapshotId(0) };
+                edits.push((
+                    lane,
+                    LaneEdit::Purge(LanePurge { batch, replaced, clean: clean.clone() }),
+                ));
+            }
         }
         let any = !edits.is_empty() && self.commit_edit(shard, Edit::Lanes(edits)).await?;
-        failure.map_or(Ok(any), Err)
+        failure.filter(|fault| !(any && fault.is_damage())).map_or(Ok(any), Err)
     }
 
-    async fn purge_files(
-        self,
-        sieve: Sieve,
-        files: Vec<File>,
-        time: Duration,
-    ) -> Outcome<BTreeMap<ObjectId, Option<File>>> {
-        let mut replaced = BTreeMap::new();
+    async fn purge_files(self, sieve: Sieve, files: Vec<File>, time: Duration) -> Outcome<Purged> {
+        let mut purged = Purged::default();
         for old in files {
-            let open = OpenFile::open(&self.objects, sieve.shard, &old, false).await?;
-            if self.holds_erased(&sieve, &old, &open).await? {
+            let purge = async {
+                let open = OpenFile::open(&self.objects, sieve.shard, &old, false).await?;
+                if sieve.erased.find(&self.objects, &open, Find::Any).await?.is_empty() {
+                    purged.clean.push(old.id);
+                    return Ok(());
+                }
                 let id = self.new_id();
                 let id = ObjectId { born: id.born.plus(time), ..id };
                 let new = self.copy_file(sieve.shard, (&old, &open), id, |it| sieve.sift(&it));
-                replaced.insert(old.id, new.await?);
+                purged.replaced.insert(old.id, new.await?);
                 metrics::counter!("tidewater_lake_purged_bytes_total").increment(old.bytes);
-            }
-        }
-        Ok(replaced)
-    }
-
-    /// It reads only keys, and only of the row groups whose bounds leave that open.
-    async fn holds_erased(&self, sieve: &Sieve, file: &File, open: &OpenFile) -> Outcome<bool> {
-        for group in 0..open.group_rows().count() {
-            if sieve.may_be_in(file, open.databases(group)) {
-                let keys =
-                    open.clone().fetch(&self.objects, group, |id| id == Envelope::Rowid.field_id());
-                let keys = keys.await?.decode(&ALL_DATABASES, None)?;
-                if keys.is_some_and(|(_, keys)| sieve.erased_rows(&keys).any(|is_erased| is_erased))
-                {
-                    return Ok(true);
+                Outcome::Ok(())
+            };
+            match purge.await {
+                Err(fault) if self.objects.is_damaged_or_lost(&fault) => {
+                    purged.damage = Some(fault)
                 }
+                outcome => outcome?,
             }
         }
-        Ok(false)
+        Ok(purged)
     }
+}
+
+/// What became of some of a lane's files.
+#[derive(Default)]
+struct Purged {
+    clean: Vec<ObjectId>,
+    replaced: BTreeMap<ObjectId, Option<File>>,
+    damage: Option<Fault>,
+}
+
+/// The rows of the present batch, and of the databases that earlier ones have left.
+pub(super) fn uncleared(register: &Register, head: &Head) -> Doomed {
+    let erasures = &head.erasures;
+    let batch = register.between(erasures.cleared_to, erasures.batch.to).iter();
+    batch.filter(|it| it.has_ended).map(|it| it.db).chain(erasures.held().iter().copied()).collect()
 }
 
 /// No lane is marked until they are, and no row of the batch can come into one after that.
@@ -225,7 +237,7 @@ fn next_lot(
     let being_read = FxHashSet::from_iter(task.iter().flat_map(|it| it.files()).map(|it| it.id));
     let (mut lot, mut is_all) = (Vec::new(), true);
     for file in suspects(lane, batch) {
-        if clean.contains(&file.id) || !sieve.may_be_in(file, file.first_db..=file.last_db) {
+        if clean.contains(&file.id) || sieve.may_be_in(file).next().is_none() {
             clean.insert(file.id);
         } else if being_read.contains(&file.id) || room.0 == 0 || room.1 == 0 {
             is_all = false;

@@ -1,10 +1,9 @@
 //! Purges a shard's shared files where they lie, when a damaged one keeps their rows from being shredded.
 
 use super::edit::Edit;
-use super::purge::{Clean, Sieve, is_erasable};
+use super::purge::{Clean, Sieve};
 use crate::Lake;
 use crate::files::Columns;
-use crate::layout::Envelope;
 use crate::manifest::{Head, Mixed, ShardManifest};
 use crate::objects::Outcome;
 use crate::read::plan::{Form, Source};
@@ -12,7 +11,7 @@ use arrow::array::BooleanArray;
 use futures::TryStreamExt;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tidewater_model::{DbId, SnapshotId};
+use tidewater_model::SnapshotId;
 
 /// One commit replaces this many at most, so that the fence doesn't pass the first.
 const COMMIT_FILES: usize = 16;
@@ -34,7 +33,7 @@ impl Lake {
             if span.first <= batch
                 && replaced.len() < COMMIT_FILES
                 && !clean.contains(&file.id)
-                && sieve.may_be_in(file, file.first_db..=file.last_db)
+                && sieve.may_be_in(file).next().is_some()
             {
                 let job = self.clone().sift_shared(head.snapshot, sieve.clone(), old.clone());
                 let room = (&self.compactor.shredders, old.raw_bytes);
@@ -56,10 +55,8 @@ impl Lake {
             self.rows_of_all_lanes(at, sieve.shard, vec![Source::mixed(&old, Form::Quiet)]);
         let (mut left, mut lanes) = (Vec::new(), BTreeSet::new());
         while let Some(batch) = rows.try_next().await? {
-            let keys = batch.lanes().zip(batch.longs(Envelope::Rowid)).zip(batch.databases());
-            let kept = BooleanArray::from_iter(keys.map(|((lane, rowid), db)| {
-                !(is_erasable(lane, *rowid) && sieve.erased.contains(&DbId(*db)))
-            }));
+            let kept =
+                BooleanArray::from_iter(sieve.erased.rows(&batch).map(|is_doomed| !is_doomed));
             let kept =
                 arrow::compute::filter_record_batch(&batch, &kept).expect("a flag for each row");
             lanes.extend(kept.lanes());

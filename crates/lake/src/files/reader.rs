@@ -38,6 +38,8 @@ use tidewater_model::{DbId, ShardId, TableId};
 
 /// The size of the pieces that a file without checksums is cut into.
 const UNCHECKED_BYTES: u64 = 64 << 10;
+/// The length of a file's metadata, and the magic.
+const PARQUET_ENDING_BYTES: u64 = 8;
 /// About what Arrow keeps for each column of an open file.
 const COLUMN_BYTES: usize = 1024;
 /// The decoder of a column takes 100 KB or more, however little it holds.
@@ -102,6 +104,41 @@ impl OpenFile {
             None => Arc::new(load.await?.0),
         };
         Ok(Self { id: file.id, path: path.clone(), footer, fills_cache })
+    }
+
+    /// Opens an object of so many bytes that no manifest describes, so its tail has no checksum.
+    pub async fn open_unlisted(
+        objects: &Objects,
+        id: ObjectId,
+        path: &Path,
+        bytes: u64,
+    ) -> Outcome<Self> {
+        let last = async |length: u64| {
+            let piece = Piece { range: bytes.saturating_sub(length)..bytes, checksum: None };
+            Outcome::Ok(objects.pieces(path, vec![piece]).await?.remove(0))
+        };
+        if bytes < PARQUET_ENDING_BYTES {
+            return Err(Fault::unreadable(path, "it is cut short"));
+        }
+        let mut tail = last(WHOLE_FILE_BYTES).await?;
+        let ending = &tail[tail.len() - PARQUET_ENDING_BYTES as usize..];
+        let needed = u64::from((&ending[..]).get_u32_le()) + PARQUET_ENDING_BYTES;
+        if needed > tail.len() as u64 {
+            tail = last(needed).await?;
+        }
+        let parse = || {
+            let metadata = ParquetMetaDataReader::new().parse_and_finish(&tail)?;
+            let rows = metadata.file_metadata().num_rows() as u64;
+            Footer::parse(
+                &tail,
+                tail.len() as u64 == bytes,
+                &File { id, bytes, rows, ..File::default() },
+            )
+        };
+        let footer =
+            containing(parse).ok_or_else(|| Fault::unreadable(path, "its metadata is damaged"))?;
+        let footer = Arc::new(footer.map_err(|cause| Fault::unreadable(path, cause))?);
+        Ok(Self { id, path: path.clone(), footer, fills_cache: false })
     }
 
     pub fn cached(objects: &Objects, shard: ShardId, file: &File) -> Option<Self> {

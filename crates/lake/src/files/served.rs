@@ -23,6 +23,13 @@ impl Lake {
         unless_gone(self.objects.get(path).await)
     }
 
+    /// The same for an object with users' rows. See [`Lake::file_bytes`].
+    pub async fn object_with_rows<T: Stored>(&self, path: Path) -> Result<Option<Arc<T>>> {
+        let (found, object) =
+            futures::join!(self.objects.find(&path), self.objects.get(path.clone()));
+        unless_gone(found.and(object))
+    }
+
     /// Bounds on the names of a file's databases, unless it is older than those.
     pub async fn name_bounds(&self, picked: &Picked) -> Result<Option<[String; 2]>> {
         let open = OpenFile::open(&self.objects, picked.shard, picked.file(), true).await?;
@@ -38,6 +45,9 @@ impl Lake {
 
     /// Some bytes of a Parquet file, or `None` if it has been deleted. The first 8 MiB have been
     /// checked when this returns. Damage further on ends the stream with an error.
+    ///
+    /// The file may have erased databases' rows. So cached bytes are given only if the store says that it
+    /// still has the file, and a node that has missed the end of an erasure gives none.
     pub async fn file_bytes(
         &self,
         shard: ShardId,
@@ -46,6 +56,9 @@ impl Lake {
     ) -> Result<Option<BoxStream<'static, Result<Bytes>>>> {
         let begin = async {
             let open = OpenFile::open(&self.objects, shard, file, true).await?;
+            if open.whole_file().is_some() || range.is_empty() {
+                self.objects.find(open.path()).await?;
+            }
             if let Some(whole) = open.whole_file() {
                 let bytes = whole.slice(range.start as usize..range.end as usize);
                 return Ok(stream::iter([Ok(bytes)]).boxed());

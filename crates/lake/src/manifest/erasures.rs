@@ -4,6 +4,7 @@ use super::Stored;
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
+use tidewater_model::updates::Since;
 use tidewater_model::{DbId, SnapshotId, Timestamp};
 
 pub const ERASURES_FOLDER: &str = "erasures";
@@ -16,8 +17,11 @@ pub struct Erasures {
     /// Empty only if there has been none.
     pub recent: Vec<Erasure>,
     pub batch: ErasureBatch,
-    /// No object has a byte of the databases that had ended by this snapshot.
+    /// No object has a byte of the databases that had ended by this snapshot, but for those that are held.
     pub cleared_to: SnapshotId,
+    /// In order, the databases that a damaged file keeps from being purged.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held: Option<Since<4, Vec<DbId>>>,
 }
 
 /// A database may have several. The first hides it, and the first that `has_ended` puts it in a batch.
@@ -47,6 +51,8 @@ pub enum Erasing {
     /// Raises the fence, so that what was written before this time and isn't committed can be deleted.
     Fence(Timestamp),
     Cleared(SnapshotId),
+    /// As `Cleared`, but for these databases.
+    ClearedBut(Since<4, (SnapshotId, Vec<DbId>)>),
 }
 
 impl Erasures {
@@ -57,6 +63,15 @@ impl Erasures {
 
     pub fn is_purging(&self) -> bool {
         self.cleared_to < self.batch.to
+    }
+
+    pub fn held(&self) -> &[DbId] {
+        self.held.as_ref().map_or(&[], |held| held)
+    }
+
+    /// Whether some files in use may still have to be written again.
+    pub fn has_rows_to_purge(&self) -> bool {
+        self.is_purging() || self.held.is_some()
     }
 
     pub fn page_path(page: u64) -> Path {

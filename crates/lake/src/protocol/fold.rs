@@ -345,9 +345,14 @@ impl Draft {
             &Erasing::Begin(to) if !erasures.is_purging() && erasures.batch.to < to => {
                 erasures.batch = ErasureBatch { to: to.min(erasures.last()), began: time };
             }
-            &Erasing::Cleared(to) if to == erasures.batch.to => erasures.cleared_to = to,
+            &Erasing::Cleared(to) if to == erasures.batch.to => {
+                (erasures.cleared_to, erasures.held) = (to, None);
+            }
+            Erasing::ClearedBut(step) if step.0 == erasures.batch.to => {
+                (erasures.cleared_to, erasures.held) = (step.0, Some(step.clone().map(|it| it.1)));
+            }
             Erasing::Fence(wanted) => *fence = time.min(*wanted).max(*fence),
-            Erasing::Begin(_) | Erasing::Cleared(_) => {}
+            Erasing::Begin(_) | Erasing::Cleared(_) | Erasing::ClearedBut(_) => {}
         }
     }
 

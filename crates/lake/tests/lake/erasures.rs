@@ -6,7 +6,7 @@ use crate::histories::start;
 use crate::retention::scan;
 use crate::support::{DAY, HOUR, Node};
 use crate::world::{APP, TABLES, World};
-use crate::{check, in_parquet, open_bug, run};
+use crate::{check, in_parquet, run};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use rand::Rng;
@@ -18,6 +18,7 @@ use tidewater_lake::manifest::Kind;
 use tidewater_lake::{Cut, Depth, Focus, Options, Rows, Scan};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::record::Event;
+use tidewater_model::updates::Spoken;
 use tidewater_model::{Code, ColumnId, DbId, Moment, ShardId, SnapshotId, ValueRef};
 
 fn secret(db: DbId) -> String {
@@ -91,12 +92,7 @@ async fn erase(node: &Node, world: &mut World, db: DbId) {
 async fn cleared(node: &Node, world: &World) -> Vec<DbId> {
     let head = node.store.peek().await.unwrap();
     let register = node.lake.erasures(&head).await.unwrap();
-    world
-        .erased
-        .iter()
-        .copied()
-        .filter(|db| register.had_ended_by(*db, head.erasures.cleared_to))
-        .collect()
+    world.erased.iter().copied().filter(|db| register.is_cleared(*db, &head.erasures)).collect()
 }
 
 /// Within the week that is the default, and then without a trace.
@@ -377,6 +373,51 @@ fn head_stays_small_however_many_are_erased() {
     });
 }
 
+#[test]
+fn files_that_come_back_are_deleted_at_once_and_no_others() {
+    run(async {
+        let (mut node, mut world, db, _) = filled(2).await;
+        let mut backup = Vec::new();
+        for _ in 0..3 {
+            write_to_all(&mut world, 30);
+            world.settle(&node).await;
+            for path in traces(&node, &[db]).await {
+                backup.push((
+                    node.store.objects.get(&path).await.unwrap().bytes().await.unwrap(),
+                    path,
+                ));
+            }
+            node.lake.compact().await.unwrap();
+        }
+        erase(&node, &mut world, db).await;
+        purge(&node, &mut world).await;
+        // This leaves others' replaced files in their grace, which a backup under way may need.
+        write_to_all_but(&mut world, db);
+        let snapshot = world.settle(&node).await.snapshot;
+        node.lake.compact().await.unwrap();
+        let paths = async |node: &Node| {
+            BTreeSet::from_iter(node.store.list_all().await.into_iter().map(|it| it.location))
+        };
+        for is_cut_short in [false, true] {
+            let before = paths(&node).await;
+            for (bytes, path) in &backup {
+                let bytes = bytes.slice(..bytes.len() - usize::from(is_cut_short));
+                node.store.objects.put(path, bytes.into()).await.unwrap();
+            }
+            assert!(node.lake.delete_returned(Some(&[db].into())).await.unwrap());
+            assert_eq!(paths(&node).await, before);
+            node.restart();
+            assert!(!node.lake.delete_returned(None).await.unwrap());
+        }
+        check_all(&mut node, &world, &[snapshot]).await;
+    });
+}
+
+fn write_to_all_but(world: &mut World, erased: DbId) {
+    let others = Vec::from_iter(world.databases.keys().copied().filter(|db| *db != erased));
+    others.repeat(30).into_iter().for_each(|db| world.log(db, Event::Write));
+}
+
 /// One database's rows are in a damaged shared file, and the erased one's are in the next layer.
 async fn erase_beside_damage(is_the_first_erased_too: bool) {
     let (mut node, mut world) = start(5, |it| {
@@ -392,6 +433,8 @@ async fn erase_beside_damage(is_the_first_erased_too: bool) {
     };
     let first = world.create();
     write_to_all(&mut world, 20);
+    world.settle(&node).await;
+    node.lake.finalize(Spoken::BUILT.newest).await.unwrap();
     pass(&node, &mut world, 1).await;
     let file = crate::retention::manifest(&node).await.layers[0][0].file.id;
     let path = file.path(Some(ShardId::WHOLE), Kind::Parquet);
@@ -405,8 +448,10 @@ async fn erase_beside_damage(is_the_first_erased_too: bool) {
         pass(&node, &mut world, 42).await;
     }
     assert!(cleared(&node, &world).await.contains(&db), "the erasure is overdue");
+    assert_eq!(cleared(&node, &world).await, [db], "the damaged file has the other's rows");
     toggle_damage(&node, &path).await;
     assert_eq!(traces(&node, &[db]).await, [].into());
+    purge(&node, &mut world).await;
     check_all(&mut node, &world, &[snapshot]).await;
     node.lake.compact().await.unwrap();
     check_all(&mut node, &world, &[snapshot]).await;
@@ -419,5 +464,5 @@ fn a_damaged_shared_file_of_other_databases_holds_up_no_erasure() {
 
 #[test]
 fn an_erasure_that_waits_for_its_damaged_file_holds_up_no_later_one() {
-    open_bug::fails_with("the erasure is overdue", || run(erase_beside_damage(true)));
+    run(erase_beside_damage(true));
 }

@@ -14,8 +14,6 @@ mod in_parquet;
 mod layers;
 mod leases;
 mod long_jobs;
-#[path = "../../../tidewater/tests/cluster/open_bug.rs"]
-mod open_bug;
 mod planted;
 mod reshard;
 mod retention;

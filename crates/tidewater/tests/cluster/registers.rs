@@ -44,7 +44,7 @@ fn every_object_of_a_working_cluster_has_a_rule_for_each_recovery() {
         let objects = std::fs::read_dir(cluster.dir().join("store/objects")).unwrap().flatten();
         let names = objects.map(|it| it.file_name().into_string().unwrap());
         let top = BTreeSet::from_iter(names.map(|it| it.split("%2F").next().unwrap().to_owned()));
-        ["cleared", "iceberg", "revoked"].iter().all(|it| top.contains(*it)).then_some(top)
+        ["iceberg", "revoked"].iter().all(|it| top.contains(*it)).then_some(top)
     });
     let ruled = folders_with_rules();
     let unruled = Vec::from_iter(stored.iter().filter(|it| !ruled.contains(it.as_str())));

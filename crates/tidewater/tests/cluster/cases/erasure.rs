@@ -7,6 +7,7 @@ cases! {
     leak_edge_outside_a_new_jurisdiction_keeps_rows_in_its_log,
     leak_edge_takes_a_revoked_admins_token_after_its_lease,
     leak_erasure_is_complete_beside_a_written_off_region_that_has_its_rows,
+    leak_erasure_is_complete_while_a_cut_off_lake_node_serves_its_files,
     leak_erasure_is_complete_while_a_stopped_lake_node_has_a_copy,
     leak_erasure_lists_no_forks_after_a_reseed_joins_a_backup,
     leak_erasure_misses_a_deleted_database_after_a_reseed_joins_a_backup,
