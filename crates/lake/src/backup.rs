@@ -126,10 +126,12 @@ impl CheckedCopy {
     }
 }
 
-/// Whether the size of a file's object is right. In a bundle, other files may follow it.
+/// Whether the size of a file's object is right. Its parity may follow it, and in a bundle other files may.
 fn fits(file: &File, size: u64) -> bool {
     let end = start_of(file.id) + file.bytes;
-    size == end || (size > end && file.id.offset.is_some())
+    size == end
+        || size == crate::parity::size_with_parity(end)
+        || (size > end && file.id.offset.is_some())
 }
 
 /// Those of the retained snapshots, newest first.

@@ -24,6 +24,7 @@ mod newest;
 mod node;
 mod objects;
 mod options;
+mod parity;
 mod parts;
 pub mod protocol;
 mod read;

@@ -342,7 +342,11 @@ impl Lake {
         let first = files[0].0;
         let encode = |(_, records): (_, Vec<Taken>)| {
             metrics::counter!("tidewater_lake_records_total").increment(records.len() as u64);
-            self.on_own_thread(async move { Ok(encode_fresh(id, &records)) })
+            let version = self.objects.latest().version;
+            self.on_own_thread(async move {
+                let (written, bytes) = encode_fresh(id, &records);
+                Ok((written, crate::parity::with_parity(bytes, version)))
+            })
         };
         let (written, bytes) =
             bundle(try_join_all(Vec::from_iter(files.into_iter().map(encode))).await?);

@@ -1,8 +1,7 @@
 """A backup that was last synced under 0.4.0 and next after an erasure has the erased bytes, and restoring it goes unnoticed.
 
-ER3. The new build erases here, and 0.4.0 never does. The backup has no old mark, as 0.4.0 wrote none, and the bucket
-has no "unmarked" one, as 0.4.0 completed no batch. So the reseed doesn't clear it again.
-With --control, the backup is also synced once between the update and the erasure, and so has the old mark.
+ER3. The new build erases here, and 0.4.0 never does.
+With --control, the backup is also synced once between the update and the erasure.
 """
 
 from erasure_kit import SECRET

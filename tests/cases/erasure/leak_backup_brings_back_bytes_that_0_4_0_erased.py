@@ -1,9 +1,6 @@
 """A restored backup has the bytes of a database that 0.4.0 erased, and the erasure stays complete.
 
-ER3, ER4 and docs/erasing.md: the erasure "is then incomplete again, within about 20 seconds, until they have gone".
-`Marks` notices old files only by an earlier mark in `cleared/`. 0.4.0 wrote none, so the backup has only the current one.
-
-With --control, the cluster runs the new build from the start.
+ER3 and ER4. With --control, the cluster runs the new build from the start.
 """
 
 import time

@@ -2,10 +2,7 @@
 
 The erased database is of another app, and all its rows were compacted before the file was written, so it has none of them.
 
-Promise: ER3, and CHANGELOG.md's "A damaged file of other databases stopped all erasures". The known issue is only of
-"a damaged file of its own". Cause: `purge_layers` in crates/lake/src/compact/purge_layers.rs asks only whether the id lies in
-`first_db..=last_db`, which covers every database created between two of the file's. It then reads every value
-of the file, where `holds_erased` reads only keys, which are sound here. The fix's tests have one database in the damaged file.
+Promise ER3. Its id lies between those of the file's databases, so only the file's keys can show that.
 
 With --control, no file is damaged.
 """

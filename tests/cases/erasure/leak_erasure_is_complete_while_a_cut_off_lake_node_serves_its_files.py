@@ -30,8 +30,16 @@ with cluster(*quickly()) as c:
     paths = [it.file.file_path.removeprefix("s3:/") for it in table.scan().plan_files()]
 
     def served() -> list[str]:
-        files = {(n["name"], it): fetch(n["url"], "GET", it)[1] for n in nodes.find(c, "lake") for it in paths}
-        return [name + it for (name, it), file in files.items() if SECRET.encode() in b"".join(parquet_values(file))]
+        files = {
+            (n["name"], it): fetch(n["url"], "GET", it)[1]
+            for n in nodes.find(c, "lake")
+            for it in paths
+        }
+        return [
+            name + it
+            for (name, it), file in files.items()
+            if SECRET.encode() in b"".join(parquet_values(file))
+        ]
 
     assert served()
     erase(c, "acme")
@@ -42,4 +50,6 @@ with cluster(*quickly()) as c:
     assert is_complete or not CONTROL
     until(lambda: not served(), 25)
     left = served()
-    finish(not (is_complete and left), f"complete: {is_complete}, files served with its rows: {left}")
+    finish(
+        not (is_complete and left), f"complete: {is_complete}, files served with its rows: {left}"
+    )

@@ -1,6 +1,6 @@
 """Files that 0.4.0 erased are copied into the bucket while the lake runs, and the erasure still reads as complete.
 
-ER3. The backup has no old mark, as 0.4.0 wrote none. With --control, it is made after the erasure.
+ER3. With --control, the backup is made after the erasure.
 """
 
 import shutil

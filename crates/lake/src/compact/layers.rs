@@ -157,6 +157,7 @@ impl Lake {
         let span = spans.into_iter().reduce(Span::join).expect("a quiet lane has rows");
         let raw_bytes = writer.raw_bytes();
         let (file, bytes) = writer.finish();
+        let bytes = crate::parity::with_parity(bytes, self.objects.latest().version);
         self.put_file(shard, file.id, bytes).await?;
         // However many they are, as they say which lanes must stay.
         Ok(Mixed { lanes: Vec::from_iter(lanes), ..Mixed::new(file, span, [].into(), raw_bytes) })

@@ -60,6 +60,8 @@ struct Footer {
     /// Of each column chunk, in order. Empty if the file is read whole, or is of 0.2.0 or earlier.
     checksums: Vec<u32>,
     is_checked: bool,
+    /// Where the file lies in its object.
+    range: Range<u64>,
 }
 
 #[derive(Clone)]
@@ -90,7 +92,7 @@ impl OpenFile {
         let load = async {
             let piece = tail_of(file);
             let is_small = piece.range.start == start_of(file.id);
-            let tail = objects.pieces(&path, vec![piece]).await?.remove(0);
+            let tail = objects.mended_pieces(&path, range_of(file), vec![piece]).await?.remove(0);
             let footer = containing(|| Footer::parse(&tail, is_small, file));
             let footer =
                 footer.ok_or_else(|| Fault::unreadable(&path, "its metadata is damaged"))?;
@@ -113,18 +115,24 @@ impl OpenFile {
         path: &Path,
         bytes: u64,
     ) -> Outcome<Self> {
-        let last = async |length: u64| {
+        let last = async |bytes: u64, length: u64| {
             let piece = Piece { range: bytes.saturating_sub(length)..bytes, checksum: None };
             Outcome::Ok(objects.pieces(path, vec![piece]).await?.remove(0))
         };
-        if bytes < PARQUET_ENDING_BYTES {
-            return Err(Fault::unreadable(path, "it is cut short"));
+        let check_length = |bytes| match bytes < PARQUET_ENDING_BYTES {
+            true => Err(Fault::unreadable(path, "it is cut short")),
+            false => Ok(bytes),
+        };
+        let mut tail = last(check_length(bytes)?, WHOLE_FILE_BYTES).await?;
+        let before_parity = crate::parity::file_bytes_in(&tail).filter(|it| *it < bytes);
+        let bytes = check_length(before_parity.unwrap_or(bytes))?;
+        if before_parity.is_some() {
+            tail = last(bytes, WHOLE_FILE_BYTES).await?;
         }
-        let mut tail = last(WHOLE_FILE_BYTES).await?;
         let ending = &tail[tail.len() - PARQUET_ENDING_BYTES as usize..];
         let needed = u64::from((&ending[..]).get_u32_le()) + PARQUET_ENDING_BYTES;
         if needed > tail.len() as u64 {
-            tail = last(needed).await?;
+            tail = last(bytes, needed).await?;
         }
         let parse = || {
             let metadata = ParquetMetaDataReader::new().parse_and_finish(&tail)?;
@@ -151,6 +159,8 @@ impl OpenFile {
     pub async fn check(objects: &Objects, shard: ShardId, file: &File) -> Outcome<()> {
         let is_cached = objects.cache.peek::<Footer>(&CacheKey::Footer(file.id)).is_some();
         let open = Self::open(objects, shard, file, false).await?;
+        // It may have been opened only by way of its parity.
+        let is_cached = is_cached || objects.damage.has(open.path());
         let unread = match open.whole_file() {
             Some(_) => Vec::from_iter(is_cached.then(|| tail_of(file))),
             None => open.pieces(file),
@@ -325,7 +335,9 @@ impl OpenFile {
             }
         }
         if !missing.is_empty() {
-            let fetched = objects.pieces(&self.path, missing.clone()).await?;
+            let fetched = objects
+                .mended_pieces(&self.path, self.footer.range.clone(), missing.clone())
+                .await?;
             for (Piece { range, .. }, bytes) in missing.into_iter().zip(fetched) {
                 if self.fills_cache {
                     // A copy, or the chunk would keep the whole response alive.
@@ -351,6 +363,10 @@ impl File {
 /// Where a file lies in its object. Pieces are ranges of the object.
 pub(crate) fn start_of(id: ObjectId) -> u64 {
     id.offset.unwrap_or(0).into()
+}
+
+fn range_of(file: &File) -> Range<u64> {
+    start_of(file.id)..start_of(file.id) + file.bytes
 }
 
 fn tail_of(file: &File) -> Piece {
@@ -420,7 +436,16 @@ impl Footer {
         let whole_file = is_whole_file.then(|| Bytes::copy_from_slice(tail));
         let packed = words.map(|words| (words, schema));
         let is_checked = file.tail.checksum.is_some();
-        Ok(Self { metadata, ids, packed, unsigned, whole_file, checksums, is_checked })
+        Ok(Self {
+            metadata,
+            ids,
+            packed,
+            unsigned,
+            whole_file,
+            checksums,
+            is_checked,
+            range: range_of(file),
+        })
     }
 
     fn memory_bytes(&self) -> usize {

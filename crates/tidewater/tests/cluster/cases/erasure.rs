@@ -4,6 +4,7 @@ cases! {
     leak_audit_trail_keeps_a_restores_sql_past_an_erasure,
     leak_backup_copied_back_during_a_purge_is_never_noticed,
     leak_backup_copied_into_a_bucket_in_use_brings_back_erased_bytes,
+    leak_damaged_file_of_several_other_databases_still_stops_all_erasures,
     leak_edge_outside_a_new_jurisdiction_keeps_rows_in_its_log,
     leak_edge_takes_a_revoked_admins_token_after_its_lease,
     leak_erasure_is_complete_beside_a_written_off_region_that_has_its_rows,

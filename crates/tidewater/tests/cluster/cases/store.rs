@@ -2,8 +2,10 @@
 
 cases! {
     loss_lease_renewal_deletes_a_teams_own_objects,
+    stop_damaged_fresh_file_stops_all_iceberg_loads,
     stop_lake_node_cannot_start_while_the_store_is_full,
     stop_reshard_beside_a_damaged_shared_file_stops_the_lake,
+    stop_restart_beside_a_damaged_shared_file_stops_the_lake,
     stop_restarted_cluster_reads_and_frees_nothing_in_a_full_store,
     wrong_damaged_shared_file_freezes_every_iceberg_table,
     wrong_new_committer_gives_a_lost_snapshots_id_to_another,
