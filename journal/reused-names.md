@@ -25,8 +25,9 @@ Other decisions:
 - Until an update is finalized, a plain cursor is checked against the catalog and the lake with no cache. That is 25 lines, in place of
   the survey and three caches. The price is that a region that is cut off during an update resumes only named ids.
 
-**What stays.** Every database has a record 1, and a cursor of 1 is taken. So a listener that heard nothing but a namesake's creation goes on
-into the new database. It misses only a difference between the two databases' seeded rows.
+**Record 1** is the one LSN that every holder of a name has. The first version took that cursor from anyone, and a tester showed the wrong answer:
+a listener kept the rows that the earlier database's app had seeded. Giving that record the id `1-db42` would have brought named ids back for good.
+So the cursor is taken only if each holder's first record had no rows, and it then doesn't matter whose it was.
 
 **The first cursor.** npm's `eventsource` drops an id that has no data, so the first cursor now comes in an event named `start`. It is sent
 only to a listener that gave no cursor, since any other has one already. Its data has `lsn` and empty `changes`, so that a parser

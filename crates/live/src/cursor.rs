@@ -10,6 +10,7 @@ use std::time::Duration;
 use std::{fmt, str::FromStr};
 use tidewater_catalog::Sql;
 use tidewater_model::follow::{Followed, Recall, reload};
+use tidewater_model::record::Record;
 use tidewater_model::{Code, DbId, Error, Lsn, Result};
 use tokio::time::timeout;
 
@@ -17,6 +18,7 @@ use tokio::time::timeout;
 pub const LAST_RECORD: Lsn = Lsn(i64::MAX as u64);
 /// How long a listener that has no cursor waits for the catalog.
 const CATALOG_TIME: Duration = Duration::from_secs(2);
+const MOST_NAMESAKES_READ: usize = 8;
 
 /// An event's id, such as `118` or `118-db42`.
 #[derive(Clone, Copy)]
@@ -53,8 +55,7 @@ impl Follower {
         if let Some(other) = after.and_then(|it| it.db).filter(|other| *other != db) {
             return Err(reload(format_args!("{name} is not database {other}")));
         }
-        // Every database begins with record 1, so a listener may always start before or after that.
-        let plain = after.filter(|it| it.db.is_none() && it.lsn > Lsn(1)).map(|it| it.lsn);
+        let plain = after.filter(|it| it.db.is_none() && it.lsn > Lsn(0)).map(|it| it.lsn);
         self.floor = match self.standing().floor {
             Some(floor) => *floor,
             None if plain.is_some() => self.floor_before_skip().await?,
@@ -67,6 +68,7 @@ impl Follower {
         };
         match plain.filter(|lsn| *lsn <= self.floor) {
             None => Ok(()),
+            Some(Lsn(1)) if self.were_all_created_empty().await? => Ok(()),
             Some(lsn) if self.standing().floor.is_some() => Err(reload(format_args!(
                 "the cursor {lsn} may be of an earlier database named {name}"
             ))),
@@ -89,6 +91,25 @@ impl Follower {
         );
         let sql = sql.bind(&*self.wanted.name).bind(self.db());
         self.live.0.router.catalog().read(sql, |row| (row.get(), row.flag())).await
+    }
+
+    /// Every database has a record 1. If none of the name's had rows then, it doesn't matter whose that is.
+    async fn were_all_created_empty(&self) -> Result<bool> {
+        let (live, name) = (&self.live, &*self.wanted.name);
+        let is_empty =
+            |records: &[Record]| records[0].lsn == Lsn(1) && records[0].changes.0.is_empty();
+        let own = patiently(|| live.page(name, &self.home, Lsn(0))).await?;
+        let namesakes = self.namesakes().await?;
+        if !is_empty(&own.records) || namesakes.len() > MOST_NAMESAKES_READ {
+            return Ok(false);
+        }
+        for (db, _) in namesakes {
+            match patiently(|| live.recall(name, Recall::Read { db, after: Lsn(0) })).await {
+                Ok(Followed::Records(records)) if is_empty(&records) => {}
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
     }
 
     /// Until an update is finalized the home knows no floor, so this asks the catalog and the lake.

@@ -174,7 +174,9 @@ fn a_reused_name_never_has_an_lsn_twice() {
             let heard = [(); 3].map(|()| next(&mut events));
             assert_eq!(heard.each_ref().map(|it| &it["lsn"]), [1, skip, skip + 1]);
             assert_eq!((&heard[1]["after"], &heard[1]["changes"]), (&json!(1), &json!([])));
-            assert_eq!(next(&mut listen(&client, "/db/acme/changes?after=1")), heard[1]);
+            if floor < 4 {
+                assert_eq!(next(&mut listen(&client, "/db/acme/changes?after=1")), heard[1]);
+            }
             for after in [format!("{skip}"), format!("{skip}-db{}", made["id"])] {
                 let path = format!("/db/acme/changes?after={after}");
                 assert_eq!(next(&mut listen(&client, &path)), heard[2]);
@@ -182,6 +184,18 @@ fn a_reused_name_never_has_an_lsn_twice() {
             (2..skip).for_each(|after| must_reload(&client, after));
             wait_for_empty_buffers(&client);
         }
+    }
+}
+
+#[test]
+fn the_cursor_1_is_refused_if_a_database_of_the_name_was_created_with_rows() {
+    let cluster = cluster(1);
+    let client = workspace(&cluster, &format!("{JOBS}; INSERT INTO jobs VALUES (1, 'seeded')"));
+    client.persistently(|it| it.publish("bare", 1, JOBS)).unwrap();
+    for app in ["bare", "field"] {
+        client.delete("/v1/databases/acme").unwrap();
+        client.persistently(|it| it.create("acme", "us-east", Some(app))).unwrap();
+        must_reload(&client, 1);
     }
 }
 
