@@ -87,7 +87,13 @@ async fn create(sim: &Sim) {
     spread(sim, Version(1), None).await;
     for db in DATABASES {
         let (group, app) = (sim.pick(&groups(sim)), Some(APP));
-        let new = NewDatabase { db, name: name(db), app, hidden: false, floor: None };
+        let new = NewDatabase {
+            db,
+            name: name(db),
+            app,
+            hidden: false,
+            floor: crate::floors::at_creation(db),
+        };
         insist(sim, group, GroupCall::Create(vec![new])).await;
         sim.world().directory.databases.insert(db, Listing { app, hint: (Epoch(1), group) });
     }

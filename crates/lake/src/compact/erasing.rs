@@ -4,10 +4,10 @@
 //! replaced file, or the orphan of a job that failed. All of that is deleted, after its grace. A job
 //! that was reading it may write one more orphan meanwhile, so this is done twice.
 
-use crate::Lake;
 use crate::erased::ERASURES_AT_ONCE;
 use crate::manifest::{BUNDLE_FOLDER, Erasing, ErasureBatch, Head, Kind, ObjectId, SHARDS_FOLDER};
 use crate::objects::Outcome;
+use crate::{Lake, Register};
 use object_store::path::Path;
 use rustc_hash::FxHashSet;
 use std::time::Duration;
@@ -93,16 +93,39 @@ impl Lake {
     async fn end_erasures(&self, head: &Head) -> Outcome<()> {
         let register = self.objects.register(head).await?;
         for unended in Vec::from_iter(register.unended().iter().copied()).chunks(ERASURES_AT_ONCE) {
-            let (mut ended, found) = (unended.to_vec(), self.newest_of(unended).await?);
-            ended.retain(|db| match found.get(db) {
-                Some(database) => database.is_deleted(),
-                None => register.of(*db).is_some_and(|it| it.time <= head.stamp().complete_to),
-            });
+            let ended = match self.ended_among(head, &register, unended).await {
+                Ok(ended) => ended,
+                // A damaged file of the log must hold up only the databases that it may have.
+                Err(fault) if fault.is_damage() => {
+                    let mut ended = Vec::new();
+                    for db in unended {
+                        ended.extend(
+                            self.ended_among(head, &register, &[*db]).await.unwrap_or_default(),
+                        );
+                    }
+                    ended
+                }
+                Err(fault) => return Err(fault),
+            };
             if !ended.is_empty() {
                 self.offer_erasing(Erasing::End(ended)).await?;
             }
         }
         Ok(())
+    }
+
+    async fn ended_among(
+        &self,
+        head: &Head,
+        register: &Register,
+        unended: &[DbId],
+    ) -> Outcome<Vec<DbId>> {
+        let (mut ended, found) = (unended.to_vec(), self.newest_of(unended).await?);
+        ended.retain(|db| match found.get(db) {
+            Some(database) => database.is_deleted(),
+            None => register.of(*db).is_some_and(|it| it.time <= head.stamp().complete_to),
+        });
+        Ok(ended)
     }
 
     async fn begin_batch(&self, head: &Head) -> Outcome<()> {

@@ -418,8 +418,15 @@ fn write_to_all_but(world: &mut World, erased: DbId) {
     others.repeat(30).into_iter().for_each(|db| world.log(db, Event::Write));
 }
 
+#[derive(PartialEq)]
+enum When {
+    Never,
+    BeforeTheDamage,
+    AfterTheDamage,
+}
+
 /// One database's rows are in a damaged shared file, and the erased one's are in the next layer.
-async fn erase_beside_damage(is_the_first_erased_too: bool) {
+async fn erase_beside_damage(first_is_erased: When) {
     let (mut node, mut world) = start(5, |it| {
         (it.config.shards, it.quiet_rows, it.config.cache) = (1, 9999, Default::default())
     })
@@ -436,6 +443,10 @@ async fn erase_beside_damage(is_the_first_erased_too: bool) {
     world.settle(&node).await;
     node.lake.finalize(Spoken::BUILT.newest).await.unwrap();
     pass(&node, &mut world, 1).await;
+    if first_is_erased == When::BeforeTheDamage {
+        erase(&node, &mut world, first).await;
+        pass(&node, &mut world, 1).await;
+    }
     let file = crate::retention::manifest(&node).await.layers[0][0].file.id;
     let path = file.path(Some(ShardId::WHOLE), Kind::Parquet);
     let [db, _] = [(); 2].map(|()| create_in_the_app(&mut world));
@@ -443,7 +454,7 @@ async fn erase_beside_damage(is_the_first_erased_too: bool) {
     let snapshot = world.settle(&node).await.snapshot;
     assert!(!traces(&node, &[db]).await.is_empty());
     toggle_damage(&node, &path).await;
-    for db in is_the_first_erased_too.then_some(first).into_iter().chain([db]) {
+    for db in (first_is_erased == When::AfterTheDamage).then_some(first).into_iter().chain([db]) {
         erase(&node, &mut world, db).await;
         pass(&node, &mut world, 42).await;
     }
@@ -459,10 +470,15 @@ async fn erase_beside_damage(is_the_first_erased_too: bool) {
 
 #[test]
 fn a_damaged_shared_file_of_other_databases_holds_up_no_erasure() {
-    run(erase_beside_damage(false));
+    run(erase_beside_damage(When::Never));
 }
 
 #[test]
 fn an_erasure_that_waits_for_its_damaged_file_holds_up_no_later_one() {
-    run(erase_beside_damage(true));
+    run(erase_beside_damage(When::AfterTheDamage));
+}
+
+#[test]
+fn a_batch_ends_beside_a_damaged_file_and_finishes_its_database_after_the_mend() {
+    run(erase_beside_damage(When::BeforeTheDamage));
 }
