@@ -25,19 +25,7 @@ KITS = HERE / "kits"
 CI_LISTS = HERE.parents[1] / "crates/tidewater/tests/cluster/cases"
 # The open bugs among the cases that CI leaves out, each with the text that it must fail with.
 OPEN_BUGS = {
-    "store/stop_restart_beside_a_damaged_shared_file_stops_the_lake": "got NOT_YET",
-    "erasure/leak_damaged_file_of_several_other_databases_still_stops_all_erasures": "waited",
     "cluster/stop_update_from_0_1_0_waits_for_a_drained_edge": "until it hears from us-east-1",
-    "erasure/leak_catalogs_past_keeps_a_restores_sql_of_0_4_0": "the bucket has the literal",
-    "erasure/leak_backup_begun_under_0_4_0_brings_back_bytes_that_were_erased_later": (
-        "its rows: ['"
-    ),
-    "erasure/leak_files_that_0_4_0_erased_are_copied_into_a_bucket_in_use": "its rows: ['",
-    "erasure/leak_restore_after_erase_seconds_is_raised_keeps_bytes_that_0_4_0_erased": (
-        "its rows: ['"
-    ),
-    "erasure/leak_restore_with_no_reseed_brings_back_bytes_that_0_4_0_erased": "its rows: ['",
-    "erasure/leak_slow_copy_of_a_backup_outlasts_a_purge": "its rows: ['",
     "overload/stop_region_stays_slow_long_after_a_burst_that_filled_its_queues": "after the burst",
     "overload/stop_transaction_behind_a_websockets_bulk_load_is_rolled_back": "tx FAILED",
     "homes/promise_clean_stop_rolls_back_a_chained_transaction": "got CONFLICT",
@@ -47,13 +35,9 @@ OPEN_BUGS = {
     "replicas/promise_leader_that_returns_after_being_declared_dead_fills_parted": "parted/ has",
     "replicas/stop_returning_edge_rolls_back_one_of_back_to_back_transactions": "got CONFLICT",
     "recovery/stop_update_on_an_old_store_does_not_resume_with_the_newest": "is ahead of it",
-    "store/stop_damaged_fresh_file_stops_all_iceberg_loads": "the load was refused: 503",
     "store/stop_iceberg_refuses_a_kept_snapshot_until_the_reseed": "the load was refused: 503",
     "store/stop_shorter_retention_cannot_free_a_store_that_takes_no_put": "the bucket still has",
-    "streams/promise_listener_is_refused_the_id_that_it_was_given": "PAST_RETENTION",
     "streams/stop_balancer_takes_half_as_many_listeners": "of 2100 listeners were served",
-    "streams/stop_listener_cannot_resume_at_an_edge_that_restarted_while_cut_off": "UNAVAILABLE",
-    "streams/stop_plain_lsn_is_refused_for_good_once_a_namesake_is_written_off": "status 410",
     "sync/slow_third_replica_downloads_everything_beside_two_on_slow_links": "where a slow one took",
 }
 
