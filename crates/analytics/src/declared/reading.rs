@@ -114,8 +114,9 @@ impl Declaration {
             && matches!(value, ValueRef::Integer(_) | ValueRef::Real(_));
         let remedy = match lacks_unit {
             true => {
-                "whose unit the app has not stated. Publish a migration with PRAGMA time_unit = \
-                 'milliseconds', or 'seconds'"
+                "whose unit is not known. Publish a migration with PRAGMA time_unit = \
+                 'milliseconds', or 'seconds'. If a view has a UNION of tables whose times have \
+                 several units, query those tables instead"
             }
             false => "which doesn't fit that type. Mend the row",
         };
