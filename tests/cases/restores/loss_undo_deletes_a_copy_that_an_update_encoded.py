@@ -2,9 +2,10 @@
 
 Promise: ST7, and docs/schema-changes.md: if a moved row can't go back, "its copy stays, and is listed".
 Cause: in crates/history/src/routes/restore/undo/moved.rs no columns pair, and the two share no word.
-With --control no job is added. A refusal passes.
+With --control no job is added.
 """
 
+from doubts_kit import insist
 from harness import Rows, cluster, finish
 from rollouts_kit import IS_CONTROL, Shop
 
@@ -19,8 +20,7 @@ with cluster() as c:
     assert shop.upgrades("acme")
     if not IS_CONTROL:
         shop.write("acme", "INSERT INTO jobs(title) VALUES ('Paint')")
-    done = c.cli("db", "restore", "acme", "--undo-upgrade", 2)
-    assert done.returncode == 0 or "CONFLICT" in done.stderr, done.stderr
+    insist(c, "acme", "--undo-upgrade", 2, option="--accept partly")
     rows: Rows = c.rows("acme", "SELECT title FROM jobs UNION ALL SELECT last_job FROM sites")
 is_kept: bool = ["Valve"] in rows or [b"Valve".hex().upper()] in rows
 finish(is_kept, f"the job Valve is in neither table: {rows}")

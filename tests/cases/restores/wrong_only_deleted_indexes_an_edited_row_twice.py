@@ -8,7 +8,7 @@ Promise: C5: "a narrow restore that would not be exact is refused or counts the 
 Cause: `plan_deleted` in crates/transfer/src/restore.rs pairs a full-text table's documents by rowid, even when
 triggers derive them from another table.
 
-With --control no job is edited. A refusal passes.
+With --control no job is edited.
 """
 
 from harness import Rows, cluster, finish
@@ -29,7 +29,7 @@ with cluster() as c:
     if not IS_CONTROL:
         shop.write("acme", "UPDATE jobs SET title = 'Boiler' WHERE id = 'a'")
     done = c.cli("db", "restore", "acme", before, "--only-deleted")
-    assert done.returncode == 0 or "CONFLICT" in done.stderr, done.stderr
+    assert done.returncode == 0, done.stderr
     jobs: Rows = c.rows("acme", "SELECT id, title FROM jobs ORDER BY 1, 2")
     found: Rows = c.rows("acme", "SELECT id, title FROM search ORDER BY 1, 2")
 finish(jobs == found, f"the jobs are {jobs}, and their index has {found}")

@@ -22,5 +22,6 @@ with cluster() as c:
     assert shop.upgrades("acme")
     shop.write("acme", "INSERT INTO cust(name) VALUES ('Bob')")
     done = c.cli("db", "restore", "acme", "--undo-upgrade", 2)
+    assert done.returncode == 0 or "`--accept later:3`" in done.stderr, done.stderr
     rows: Rows = c.rows("acme", "SELECT title, name FROM jobs JOIN cust ON cust.id = jobs.cust")
 finish(["Pump", "Bob"] not in rows, f"the pump was Ann's, and the jobs are {rows}: {done.stdout!r}")
