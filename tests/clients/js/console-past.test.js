@@ -221,7 +221,11 @@ describe("the console's past", { concurrency: 2 }, () => {
     await enter(page, "Go to a time", "r3");
     await page.waitForURL(/at=r3/);
     assert.deepEqual(await rows(page), [["1", "old", "old note"]]);
+    // The name's new database has skipped that record's number.
     await page.goto(`${ORIGIN}/console/db/${name}?at=r3`);
+    assert.match(await page.getByRole("alert").innerText(), /skips record 3/);
+    const { lsn } = await manage("GET", `/v1/databases/${name}`);
+    await page.goto(`${ORIGIN}/console/db/${name}?at=r${lsn}`);
     assert.deepEqual(await rows(page), [["1", "new", "new note"]]);
   });
 
