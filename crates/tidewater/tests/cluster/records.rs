@@ -99,13 +99,15 @@ fn a_record_is_the_newest_databases_unless_it_says_whose() {
     let fill = |value: &str| {
         client.create("acme", REGIONS[0], None).unwrap();
         client.sql("acme", &format!("CREATE TABLE t AS SELECT '{value}'")).unwrap();
-        assert_eq!(rows_at(&client, "acme", "r2", "SELECT * FROM t"), json!([[value]]));
-        let timeline = client.get("/v1/history/acme/timeline?to=r2").unwrap();
+        let record = format!("r{}", client.get("/v1/databases/acme").unwrap()["lsn"]);
+        assert_eq!(rows_at(&client, "acme", &record, "SELECT * FROM t"), json!([[value]]));
+        let timeline = client.get(&format!("/v1/history/acme/timeline?to={record}")).unwrap();
         timeline["to"]["moment"].as_str().unwrap().to_owned()
     };
     let old = fill("old");
     printed(&cluster, &["db", "delete", "acme"]);
     fill("new");
+    assert_eq!(client.sql("acme/at/r2", "SELECT 1").unwrap_err().code, "NOT_FOUND");
     assert_eq!(rows_at(&client, "acme", &old, "SELECT * FROM t"), json!([["old"]]));
     client.create("other", REGIONS[0], None).unwrap();
     assert_eq!(client.sql(&format!("other/at/{old}"), "SELECT 1").unwrap_err().code, "NOT_FOUND");
