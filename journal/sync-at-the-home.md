@@ -62,3 +62,4 @@ the catalog takes the client sooner than stop an existing app.
 
 A script that failed in a transaction took the earlier writes with it, and a later script then committed alone. Scripts had been let through because SQLite itself
 ends the transaction at `OR ROLLBACK`, after which they should commit. A query after the script now tells the two apart, and only the first kind has its scripts refused.
+Our first try also refused scripts after one that left a savepoint open. Two existing tests showed that a program which runs only scripts then lost all of them in silence.

@@ -255,10 +255,11 @@ impl Exchange {
         Some(vec![Ok(Output::Batch(vec![Some(Err(error.into()))]))])
     }
 
-    /// The same for a script. Its error may be hidden, so the client stays in its lost transaction,
-    /// whose `COMMIT` then fails.
+    /// The same for a script that would commit without earlier writes. Its error may be hidden, so the
+    /// client stays in its lost transaction, whose `COMMIT` then fails.
     pub fn refuse_stray_script(&mut self, request: &SqlRequest) -> Option<Results> {
-        let is_outside = self.is_astray() && request.session.transaction.is_none();
+        let has_lost_writes = self.mark.as_ref().is_some_and(|mark| mark.has_lost_writes);
+        let is_outside = has_lost_writes && request.session.transaction.is_none();
         let mut steps = vec![None; stray::script_length(request).filter(|_| is_outside)?];
         steps.iter_mut().take(1).for_each(|it| *it = Some(Err(stray::rolled_back().into())));
         self.is_stray_script = true;
@@ -286,9 +287,11 @@ impl Exchange {
             && !is_autocommit
             && !self.ends_with_stream(results)
             && stray::is_python(client);
-        let mark = Mark { is_astray, ..Mark::default() };
+        let had_lost = self.mark.as_ref().is_some_and(|mark| mark.has_lost_writes);
+        let has_lost_writes = had_lost || self.extends_transaction;
+        let mark = Mark { is_astray, has_lost_writes, ..Mark::default() };
         match (self.is_astray(), is_astray) {
-            (false, true) => {
+            (_, true) => {
                 self.base_url = root().map(|root| format!("{root}/{}/{mark}", Mark::SEGMENT))
             }
             (true, false) => self.base_url = root(),

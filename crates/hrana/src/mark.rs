@@ -16,6 +16,7 @@ use tidewater_model::{Code, Error, Timestamp, limits};
 use tidewater_schema::sql::Tokens;
 
 const ASTRAY: &str = "none";
+const LOST: &str = "lost";
 /// It leads a new transaction's id, which earlier releases still read as a number.
 const NEW: &str = "0";
 const OPENINGS: [&str; 2] = ["BEGIN", "SAVEPOINT"];
@@ -42,6 +43,8 @@ pub struct Mark {
     pub(crate) forgotten_at: Option<Timestamp>,
     /// In place of all that: Python's client is [astray](crate::stray).
     pub(crate) is_astray: bool,
+    /// It is astray, and what its earlier requests wrote in the transaction has been rolled back too.
+    pub(crate) has_lost_writes: bool,
 }
 
 impl Mark {
@@ -124,7 +127,7 @@ pub(crate) fn may_need_mark(commands: &[Command]) -> bool {
 impl fmt::Display for Mark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.is_astray {
-            return f.write_str(ASTRAY);
+            return f.write_str(if self.has_lost_writes { LOST } else { ASTRAY });
         }
         let new = if self.is_new { NEW } else { "" };
         self.transaction.iter().try_for_each(|id| write!(f, "{new}{:x}", id.0))?;
@@ -145,8 +148,9 @@ impl FromStr for Mark {
         let read = || {
             let mut parts = text.split('~');
             let (first, pragmas) = (parts.next()?, parts.map(pragma).collect::<Option<_>>()?);
-            if first.is_empty() || text == ASTRAY {
-                return Some(Self { pragmas, is_astray: text == ASTRAY, ..Self::default() });
+            let (is_astray, has_lost_writes) = ([ASTRAY, LOST].contains(&text), text == LOST);
+            if first.is_empty() || is_astray {
+                return Some(Self { pragmas, is_astray, has_lost_writes, ..Self::default() });
             }
             let (id, time) = first.split_once('-').map_or((first, None), |it| (it.0, Some(it.1)));
             let transaction = Some(TransactionId(u128::from_str_radix(id, 16).ok()?));
@@ -157,7 +161,7 @@ impl FromStr for Mark {
                 is_new: id.starts_with(NEW) && id != NEW,
                 pragmas,
                 forgotten_at,
-                is_astray: false,
+                ..Self::default()
             })
         };
         read().ok_or_else(|| {

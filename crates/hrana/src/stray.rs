@@ -4,8 +4,8 @@
 //! rolls back what is still open, and it then believes that it is in a transaction. So it sends no `BEGIN`, and a write would
 //! commit alone. That belief shows: outside a transaction it closes its stream with every
 //! statement but `BEGIN`. A write with `RETURNING` goes by a cursor, and looks the same either way. So
-//! after such a script the client gets a URL that says so, until it has learnt better. Its
-//! scripts are refused there too, or they would commit without the writes that were rolled back.
+//! after such a script the client gets a URL that says so, until it has learnt better. If
+//! earlier requests' writes were rolled back too, its scripts are refused there, or they would commit alone.
 
 use crate::Ending;
 use crate::in_vain::starts_with_any;
