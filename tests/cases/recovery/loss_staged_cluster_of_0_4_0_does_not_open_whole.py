@@ -9,7 +9,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from harness import CHECKOUT, Cluster, Failure, cluster, finish, now, until
+from harness import CHECKOUT, Cluster, Failure, call, cluster, finish, now, until
 from known_kit import unpack_release
 from live_kit import TURSO_JS, Phone
 
@@ -88,6 +88,14 @@ def check(c: Cluster) -> None:
         finish(False, f"expected {expected}, got {got}")
     counts = c.lake("field", "SELECT _db, count(*) FROM jobs GROUP BY 1 ORDER BY 1")
     assert counts == [["early", 2], ["late", 2]], counts
+    # `adopt` starts from the home's cursor of the phone that pushed to it.
+    asked = {
+        "client": json.loads((c.folder.parent / "phone/local.db-info").read_text())[
+            "client_unique_id"
+        ]
+    }
+    cursor = call("POST", f"{c.url}/db/late/sync/turso-cursor", asked, c.token)["cursor"]
+    assert cursor and cursor["change_id"] > 0, cursor
     assert (verified := c.cli("db", "verify", "--all")).returncode == 0, verified
 
 
