@@ -2,7 +2,6 @@
 
 # H5. It is answered for a column of text, and for one of integers. --control gives the column a value.
 
-import os
 import sys
 
 from harness import Failure, cluster, finish
@@ -14,11 +13,8 @@ FILTERS = [
     "CASE WHEN id > 1 THEN state ELSE 0 END <> 'done'",
 ]
 
-# Before cluster version 4, every column has the type of its values.
-os.environ["TIDEWATER_SPEAKS"] = "3-3"
-
 with cluster("--lakes", 1) as c:
-    c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, closed_at DATETIME, state);")
+    c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, closed_at EPOCH, state);")
     c.create("acme", "field")
     c.rows("acme", "INSERT INTO jobs(id) VALUES (1)")
     if "--control" in sys.argv:

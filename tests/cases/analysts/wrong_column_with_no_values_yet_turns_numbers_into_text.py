@@ -2,7 +2,6 @@
 
 # H5. No row has ever had text, and PostgreSQL and the home agree. The control has one value in each.
 
-import os
 import sys
 
 from harness import cluster, finish
@@ -20,14 +19,11 @@ QUERIES = [
        UNION ALL SELECT j.id, j.agreed FROM jobs j JOIN w ON j.id = w.id + 1)
        SELECT * FROM w ORDER BY id""",
 ]
-# Before cluster version 4, every column has the type of its values.
-os.environ["TIDEWATER_SPEAKS"] = "3-3"
-
 with cluster("--lakes", 1) as c:
-    c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, due DATETIME, hours INTEGER);")
+    c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, due EPOCH, hours INTEGER);")
     c.create("acme", "field")
     c.rows("acme", "INSERT INTO jobs VALUES (1, 1790000000, 10), (2, 1810000000, 9)")
-    c.publish("field", 2, "ALTER TABLE jobs ADD moved_to DATETIME; ALTER TABLE jobs ADD agreed;")
+    c.publish("field", 2, "ALTER TABLE jobs ADD moved_to EPOCH; ALTER TABLE jobs ADD agreed;")
     if "--control" in sys.argv:
         c.rows("acme", "UPDATE jobs SET moved_to = due, agreed = hours WHERE id = 2")
     home = [c.rows("acme", sql) for sql in QUERIES]

@@ -2,8 +2,6 @@
 
 # H5. Unlike `=`, SQLite's nullif converts nothing by a column's type. It does follow a collation.
 
-import os
-
 from harness import cluster, finish
 
 COLUMNS = {
@@ -12,14 +10,11 @@ COLUMNS = {
     "t": "TEXT",
     "folded": "TEXT COLLATE NOCASE",
     "loose": "",
-    "counted": "INTEGER",
+    "counted": "NUMBER",
     "loose_folded": "COLLATE NOCASE",
 }
 ROWS = """(1, 1.0, 1, '1', '1', '1', 1, '1'), (2, 1.0, 1, '1', '1', 1, 'x', 1.0),
           (3, 2.5, 2, 'a', 'a', 'A', 'A', 'A'), (4, NULL, 2, '01', 'b', NULL, 1, '2')"""
-
-# Before cluster version 4, every column has the type of its values.
-os.environ["TIDEWATER_SPEAKS"] = "3-3"
 
 with cluster("--lakes", 1) as c:
     declared = ", ".join(f"{name} {kind}" for name, kind in COLUMNS.items())

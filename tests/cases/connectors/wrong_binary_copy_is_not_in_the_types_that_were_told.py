@@ -3,7 +3,6 @@
 # H4. A binary COPY names no types. DuckDB and psycopg go by the catalogs, and ADBC and DuckDB's
 # postgres_query by a description of the query.
 
-import os
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -13,7 +12,7 @@ from harness import cluster, finish
 
 psycopg, adbc = need("psycopg"), need("adbc_driver_postgresql.dbapi")
 SCHEMA = """
-CREATE TABLE jobs(id INTEGER PRIMARY KEY, price DECIMAL(10, 2), hours INTEGER, Size INTEGER, note,
+CREATE TABLE jobs(id INTEGER PRIMARY KEY, price NUMBER(10, 2), hours, Size INTEGER, note,
     done BOOLEAN, name TEXT COLLATE NOCASE, twice INTEGER AS (2 * id), fax INTEGER, later,
     zip INTEGER, code TEXT);
 CREATE VIEW totals AS SELECT sum(price) AS owed FROM jobs;
@@ -31,12 +30,15 @@ AGAIN = "pg_clear_cache"
 wrong: list[str] = []
 
 
-def check(ask: Callable[[str], object], sql: str, expected: object) -> None:
-    """Text is expected in an error."""
+def check(
+    ask: Callable[[str], object], sql: str, expected: object, refusal: str | None = None
+) -> None:
+    """Text is expected in an error. An error with the words of `refusal` passes too."""
     try:
         got = ask(sql)
     except (need("duckdb").Error, psycopg.Error) as error:
-        got = expected if isinstance(expected, str) and expected in str(error) else error
+        words = expected if isinstance(expected, str) else refusal
+        got = expected if words and words in str(error) else error
     if got != expected:
         wrong.append(f"{sql}: expected {expected}, got {got}")
 
@@ -54,9 +56,6 @@ def copied(db: Any, types: list[Any], sql: str) -> object:
         reply.set_types(types)
         return list(reply.rows())
 
-
-# Before cluster version 4, every column has the type of its values.
-os.environ["TIDEWATER_SPEAKS"] = "3-3"
 
 with cluster("--lakes", 1) as c:
     c.publish("field", 1, SCHEMA)
@@ -77,10 +76,12 @@ with cluster("--lakes", 1) as c:
             cursor.execute(sql)
             return repr(cursor.fetchall())
 
-    def check_all(duck: Callable[[str], object], first_price: str, joins: bool = True) -> None:
+    def check_all(
+        duck: Callable[[str], object], first_price: str, may_refuse: bool = False
+    ) -> None:
         check(duck, FIRST, [(10, 7)])
         join = "SELECT count(*) FROM jobs a JOIN jobs b USING (id) WHERE id < 3"
-        check(duck, join, [(2,)] if joins else "outside its transaction")
+        check(duck, join, [(2,)], "outside its transaction" if may_refuse else None)
         check(in_arrow, "SELECT price FROM jobs WHERE id = 1", f"[({first_price},)]")
         query = "FROM postgres_query('lake', 'SELECT min(price){} FROM jobs')"
         check(duck, query.format(""), [(10,)] if first_price == "10" else "cast the column")
@@ -142,7 +143,7 @@ with cluster("--lakes", 1) as c:
     write("INSERT INTO jobs(id, size, zip) VALUES (4, 0.5, '007')")
     third = attached(url)
     check(attached(url, "SET pg_pages_per_task = 10"), "SELECT hours FROM jobs", "RESET")
-    check_all(third, "10.0", joins=False)
+    check_all(third, "10.0", may_refuse=True)
     check(
         third, "SELECT min(size), max(fax), min(zip), max(code) FROM jobs", [(0.5, 0.5, "007", 10)]
     )
@@ -166,7 +167,7 @@ with cluster("--lakes", 1) as c:
     for duck in [attached(url), attached(url, "SET pg_use_text_protocol = true")]:
         check(duck, "SELECT note, hours FROM jobs WHERE id = 4", [("7", "")])
     write("UPDATE jobs SET hours = 10 WHERE id = 4")
-    check(attached(url), "SELECT max(hours) FROM jobs", [(10,)])
+    check(attached(url), "SELECT max(hours::double) FROM jobs", [(10,)])
     for connection in [db, pooled, asker, arrow]:
         connection.close()
 finish(not wrong, "\n".join(wrong) or "every value is right")

@@ -6,8 +6,6 @@ So `json_extract(details, '$.cost') > $1` finds no row. Likewise `true` finds no
 # H4, H5. psycopg sends a str just as that driver sends any value. Text must still find text, and
 # the old numbers of a column that is now text are compared by their spelling.
 
-import os
-
 from connectors_kit import need, postgres_url, settle
 from harness import cluster, finish
 
@@ -34,11 +32,10 @@ CASES = [
 ROWS = """INSERT INTO jobs VALUES (1, '{"cost": 20, "paid": true}', 8, 1, 7),
     (2, '{"cost": 5.5}', 'n/a', 0, 8), (3, '{"cost": "007"}', 1, 0, 9), (4, '{}', 1, NULL, 9)"""
 
-# Before cluster version 4, every column has the type of its values.
-os.environ["TIDEWATER_SPEAKS"] = "3-3"
-
 with cluster("--lakes", 1) as c:
-    c.publish("field", 1, "CREATE TABLE jobs(id INT, details TEXT, hours INT, done INT, zip INT);")
+    c.publish(
+        "field", 1, "CREATE TABLE jobs(id INT, details TEXT, hours NUMBER, done INT, zip INT);"
+    )
     c.create("acme", "field")
     c.rows("acme", ROWS)
     c.publish("field", 2, "ALTER TABLE jobs ALTER COLUMN zip TO zip TEXT;")

@@ -30,6 +30,8 @@ const CACHED_FACTS: u64 = 1024;
 const READ_AHEAD: usize = 4;
 
 type CutAndErasures = (Cut, SnapshotId);
+/// Whether the lake was finalized, the released version, and when that and the staged one were published.
+type SchemaAt = (bool, AppId, Version, [Option<Timestamp>; 2]);
 type Picks = Arc<Vec<Picked>>;
 
 /// The lake, with what this node has worked out about it.
@@ -38,9 +40,7 @@ pub struct Reader {
     pub lake: Lake,
     pub disk: Arc<DiskManager>,
     pub views: moka::sync::Cache<(AppId, Version, Timestamp), Arc<[AppView]>>,
-    /// By whether the lake was finalized, and when the released and the staged version were published.
-    pub declarations:
-        moka::sync::Cache<(bool, AppId, Version, [Option<Timestamp>; 2]), Arc<Declarations>>,
+    pub declarations: moka::sync::Cache<SchemaAt, Arc<Declarations>>,
     /// What some computed columns of a table or a view hold.
     pub held: Cache<(CutAndErasures, AppId, TableId, Vec<ColumnId>), ClassesHeld>,
     namesakes: Cache<(Cut, AppId), Namesakes>,
