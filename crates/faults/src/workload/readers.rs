@@ -67,7 +67,7 @@ impl Workload {
         let call = Call::Look(Look { db: db.clone(), at, version, via: Via::Sql });
         let at = at.to_json().unwrap_or_default();
         self.ask_any(rng, TIMEOUT_SECONDS, call, |client| match db {
-            None => Self::query(client, &self.header.app, &app::look("e._db = t._db"), at),
+            None => self.query_entries(client, &app::look("e._db = t._db"), at),
             Some(db) => {
                 let path = format!("{db}/at/{}", at.to_string().trim_matches('"'));
                 Stream::new(client, &path, version).query(&app::look_in(version)).map(Answer::Rows)
@@ -80,8 +80,23 @@ impl Workload {
         // Waiting long for a paused node would pass for lag, and risk falling behind retention.
         let timeout = if rng.random_ratio(1, 4) { TIMEOUT_SECONDS } else { 4 };
         self.ask_any(rng, timeout, Call::Feed { after, to }, |it| {
-            Self::query(it, &self.header.app, &sql, json!(to))
+            self.query_entries(it, &sql, json!(to))
         })
+    }
+
+    /// For SQL whose first `*` stands for the entries' columns. The first version has not retyped the value yet, so
+    /// a blob in it is refused, and this then reads it as the refusal advises. A release may rename it in between.
+    fn query_entries(&self, client: &Client, sql: &str, at: Value) -> Outcome {
+        let ask = |sql: &str| Self::query(client, &self.header.app, sql, at.clone());
+        match ask(sql) {
+            Err(refusal) if refusal.message.contains("as_written(value_1)") => {
+                match ask(&sql.replacen('*', "* REPLACE (as_written(value_1) AS value_1)", 1)) {
+                    Err(refusal) if refusal.code == "BAD_REQUEST" => ask(sql),
+                    outcome => outcome,
+                }
+            }
+            outcome => outcome,
+        }
     }
 
     pub(super) fn query(client: &Client, app: &str, sql: &str, at: Value) -> Outcome {
