@@ -62,6 +62,7 @@ pub const RULES: &[(&str, Rule)] = &[
     ("merges", Rule::Dropped),
     ("moves", Rule::Dropped),
     ("nodes", Rule::Relearnt),
+    ("python_libsql", union("app, used_at")),
     ("regions", Rule::Relearnt),
     ("sync_files", union("file, db")),
     (
