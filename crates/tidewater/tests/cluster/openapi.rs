@@ -50,14 +50,22 @@ fn every_route_is_described_and_every_description_is_served() {
     let cluster = cluster(1);
     let client = cluster.client();
     let api = client.get("/v1/openapi.json").unwrap();
-    let (described, mut paths) = (api["paths"].as_object().unwrap(), BTreeSet::new());
+    let (mut described, mut paths) = (api["paths"].as_object().unwrap().clone(), BTreeSet::new());
+    // The gateway serves a database's own paths without a table of routes.
+    let of_sync = Vec::from_iter(described.keys().filter(|it| it.starts_with("/db/")).cloned());
+    described.retain(|path, _| !of_sync.contains(path));
     routed(&repository().join("crates"), &mut paths);
     assert_eq!(described.keys().cloned().collect::<BTreeSet<_>>(), paths);
 
     client.publish("field", 1, "CREATE TABLE jobs (title TEXT)").unwrap();
     client.create("acme", "us-east", Some("field")).unwrap();
     let known = [("app", "field"), ("db", "acme"), ("region", "us-east"), ("version", "1")];
-    for (template, item) in described {
+    assert_eq!(of_sync.len(), 3);
+    for path in of_sync {
+        let post = |path: &str| client.post(&path.replace("{db}", "acme"), json!([])).unwrap_err();
+        assert_eq!((post(&path).status, post(&format!("{path}s")).status), (400, 404), "{path}");
+    }
+    for (template, item) in &described {
         let fill =
             |path: String, (key, name): &(&str, &str)| path.replace(&format!("{{{key}}}"), name);
         let path = known.iter().fold(template.clone(), fill);

@@ -162,19 +162,32 @@ fn a_build_that_is_too_new_or_too_old_exits_having_changed_nothing() {
         cluster.kill(node).unwrap();
         too_old(refusal(&cluster, node, OLD));
     }
-    // With an empty folder it hears from its peers, and a lake node that has none reads `head`.
+    // With an empty folder it hears from its peers.
     empty(&cluster, edge);
     too_old(refusal(&cluster, edge, OLD));
     too_new(refusal(&cluster, edge, "5-6"));
-    let running = cluster.nodes().into_iter().filter(|node| node.pid.is_some());
-    running.for_each(|node| cluster.kill(&node.name).unwrap());
-    start_as(&cluster, "store", NEW).unwrap();
+
+    ["store", lake, edge].iter().for_each(|node| start_as(&cluster, node, NEW).unwrap());
+    assert_serves(&cluster);
+}
+
+/// The cluster stays at version 3, since a build that stands in for an older one panics at the fields of version 4.
+#[test]
+fn a_lake_node_with_no_version_in_its_folder_exits_at_a_head_that_is_too_new() {
+    let (cluster, lake) = (old_cluster(&[]), "lake-1");
+    eventually("`head` has the cluster's version", || {
+        let finalized = cluster.client().post("/v1/cluster/finalize", json!({}));
+        finalized.and_then(|_| cluster.client().get("/v1/lake")).ok()
+    });
+    names(&cluster).iter().for_each(|node| cluster.kill(node).unwrap());
+    start_as(&cluster, "store", OLD).unwrap();
     std::fs::remove_file(cluster.dir().join(lake).join("version")).unwrap();
     let objects = files(&cluster.dir().join("store/objects"));
-    assert!(refusal(&cluster, lake, OLD).contains("`head`, as it is of cluster version 4"));
+    let said = refusal(&cluster, lake, "1-2");
+    assert!(said.contains("`head`, as it is of cluster version 3"), "{said}");
     assert!(files(&cluster.dir().join("store/objects")) == objects);
 
-    names(&cluster).iter().for_each(|node| start_as(&cluster, node, NEW).unwrap());
+    names(&cluster).iter().for_each(|node| start_as(&cluster, node, OLD).unwrap());
     assert_serves(&cluster);
 }
 
