@@ -28,14 +28,15 @@ live node that didn't know that it had been ousted.
 After the committer is killed, queries of the newest snapshot wait for the takeover and rule 2, which is about 7 s. They didn't wait at all before. Queries at a snapshot or a time
 are unchanged, and so is `tidewater status`, which must be able to report on a lake with no committer.
 
-## What nothing can close
+## What is still open
 
-The manual promises that reads go on while the store takes no puts. Take two runs, in each of which the store refuses every put from some moment on, and `lake-1` is the committer.
+The manual promises that reads go on while the store takes no puts. So a node whose commits fail answers without a committer's word. Take two runs, in which `lake-1` is the committer:
 
 - **A.** `lake-1` commits 12 and dies. The store fills.
 - **B.** `lake-1` commits 12, commits 13, tells a client of it, and dies before any other node hears of it. The store goes back to 12, and fills.
 
-`lake-2` gets the same messages and reads the same objects in both. In A it must answer, and 12 is the only snapshot that exists. In B it must not say 12. So one promise must give way,
-and we keep the reads, since a full store is an ordinary fault and B takes three at once. The same holds if the witness is not dead but restarted, with its memory gone.
+`lake-2` sees the same in both, and says 12, which is wrong in B. I first offered this as a proof that nothing can help. An independent reader, which was a model, refuted that: a refusal is
+right in both runs, and `lake-1` could have had another node acknowledge 13 before it told anybody. So it is a trade-off. We keep the reads, since a full store is an ordinary fault and B takes
+three at once, and the known issues list it. That reader reproduced B, which is now `wrong_snapshot_falls_if_the_store_then_takes_no_puts`.
 
 Rule 3 also takes the word of a node that has restarted. That is wrong only if it took over, committed, and restarted during the committer's stall, and the store was swapped in that time too.

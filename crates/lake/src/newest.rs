@@ -9,8 +9,8 @@
 //! - A new committer confirms nothing until the other lake nodes have heard of it, or have had time to.
 //! - A committer that has missed some time, and can't then ask all the others, makes its ids jump again.
 //!
-//! A store that takes no puts allows no jump, and reads must go on there. `journal/newest-snapshot.md` shows
-//! that nothing can keep both promises in that case.
+//! A store that takes no puts allows no jump, and reads must go on there. So a node whose commits fail answers
+//! unconfirmed, which is a known issue. `journal/newest-snapshot.md` has the options.
 
 use crate::Lake;
 use crate::canvass::{Canvass, LONGEST_GAP, Reign};
