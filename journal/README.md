@@ -21,6 +21,9 @@ bug, named after its symptom.
 - [Waiting for a page without a thread](waiting-for-pages.md)
 - [The buffer](buffer.md)
 - [Streams of changes](listeners.md)
+- [One range of LSNs for each name](reused-names.md)
+- [Sync at the home](sync-at-the-home.md)
+- [Clients of our own, for phones and for Python](sync-client.md)
 - [Sync with unmodified clients](sync.md)
 - [Whose push it is](whose-push.md)
 - [Notes that complete a push](push-notes.md)
@@ -59,6 +62,7 @@ bug, named after its symptom.
 - [A release under a real app's load](releases-under-load.md)
 - [Upgrading a database that doesn't fit in memory](large-upgrades.md)
 - [Older clients keep their collations, conflict targets and cascades](old-clients.md)
+- [Data that moves while older clients write](moves-and-older-clients.md)
 - [A dropped foreign key with no action](dropped-keys.md)
 - [Comparing a column whose values were never converted](retyped-columns.md)
 - [SQLite's hooks in Rust](hooks-in-rust.md)
@@ -95,6 +99,7 @@ bug, named after its symptom.
 - [The object store](store.md)
 - [One client for the store](store-client.md)
 - [Committing from many writers](commit.md)
+- [Confirming the newest snapshot](newest-snapshot.md)
 - [Rows in Parquet](shredding.md)
 - [Bases and compaction](compaction.md)
 - [Quiet tables](quiet-tables.md)
@@ -104,6 +109,7 @@ bug, named after its symptom.
 - [Scrubbing](scrubbing.md)
 - [Retention and deleting files](retention.md)
 - [Erasing a database](erasing.md)
+- [An erasure is complete when the files say so](erasing-by-content.md)
 - [Making a lake node's resources level off](lake-resources.md)
 - [The lake at 80 TB, on paper](lake-scale.md)
 - [An aged lake](aged-lake.md)
@@ -115,6 +121,7 @@ bug, named after its symptom.
 - [Reading one database's past](past-reads.md)
 - [The first answer about a large workspace](large-pasts.md)
 - [Restores](restores.md)
+- [Restores do what is proven right, and refuse the rest by name](doubts.md)
 - [Undoing an upgrade, and mending a fleet](undoing-upgrades.md)
 - [The web console](console.md)
 
@@ -125,6 +132,7 @@ bug, named after its symptom.
 - [The feed across releases](feed-across-releases.md)
 - [Closing the dialect](dialect.md)
 - [Columns that hold several types, in a typed engine](mixed-columns.md)
+- [Declared types for analysts](declared-types.md)
 - [Views and virtual columns across databases](views.md)
 - [The order of joins, and TPC-H](join-order.md)
 - [Spreading a query over lake nodes](spreading-queries.md)

@@ -131,3 +131,19 @@ On a release build of 0.4.1 the first held, and the second failed as it should.
 
 An independent tester, which was a model, sent 155,542 generated statements and 124 of its own to a cluster whose SQLite had assertions and sanitizers. Nothing was reported.
 That build needs the feature `tidewater-sqlite/checked`, and jemalloc must not replace `malloc`.
+
+## The independent review of `tests/promises`
+
+A reader who had not changed the check, and was a model, ran it once with seed 31 for 150 s, on a test build of about `9ac4ea5a`. No write was lost and no row was wrong. The selftest caught
+all 81 falsifications. Two rules broke:
+
+- The cursor 1 was refused four times under a reused name. The manual allows that where a holder of the name was created with rows, and the check doesn't yet.
+- A push that was written under a withdrawn version had the withdrawal's number as its `_schema_version`. Such a push runs under a live version, and the manual now says so. The check doesn't yet.
+
+It also found these weaknesses, which are not mended yet:
+
+- A push that fails with any error may count as applied. The protocol allows that only for four codes, and for no reply.
+- `is_held_back` excuses a refusal once any one database can't be placed, and ignores the column that the error names.
+- `is_rightly_refused` would pass a server that ignored `abandon_writes`.
+- Every listener sends a cursor, so the rule on the `start` event is never exercised.
+- The check's two libSQL replicas went with Turso's phones, and the fault run's phones now pull from the home. So no run under load and faults reads the lake nodes' copies of pages.

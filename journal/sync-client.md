@@ -54,3 +54,8 @@ A baton is used once, and a transaction whose request got no reply is lost until
 - SQLAlchemy returns a connection to its pool without a rollback after a failed commit, so the dialect rolls back itself.
 
 DDL begins a transaction, unlike in `sqlite3`. That makes Alembic's batch mode atomic with no setting. Reads begin none, since the server ends a transaction that idles for 5 s.
+
+## Speed
+
+A release build of `9ac4ea5a` ran `bench.js` six times on an idle 32-core machine. The runs' medians of a first sync were 1,003, 1,170, 1,291, 1,007, 1,023 and 1,087 ms, against a
+target of 2 s. Those of an edit and its sync were 12.8, 13.7, 13.8, 12.8, 14.6 and 12.9 ms, against 50.
