@@ -335,6 +335,8 @@ pub enum Note {
     /// A node ended by itself or didn't come back, or the cluster didn't recover.
     Trouble(String),
     Resources(Resources),
+    /// Whether the cluster has its build's newest version from now on. It has, unless this says otherwise.
+    Finalized(bool),
     /// The bulk has this many rows, from now on.
     BulkFilled(i64),
     /// How many databases were erased without a trace, or how that promise broke.

@@ -32,6 +32,7 @@ impl Update<'_> {
     pub fn run(mut self) {
         let recorder = &self.workload.recorder;
         let clients = Balanced::prepare(self.cluster, recorder, !self.faults.is_empty());
+        recorder.note(Note::Finalized(false));
         recorder.note(Note::Healthy);
         self.workload.run(|_| {
             if let Err(error) = clients.and_then(|it| it.run_during(|| self.go_through_it())) {
@@ -49,6 +50,7 @@ impl Update<'_> {
         // The workload's evacuations may just be founding or retiring a group.
         let after =
             self.cluster.client().patiently(|it| it.post(FINALIZE, json!({})))?["version"].take();
+        self.workload.recorder.note(Note::Finalized(true));
         eprintln!("finalizing took the cluster from version {before} to {after}");
         ensure!(self.newest_spoken()?.iter().all(|it| *it == after), "{after} is not the newest");
         self.cause_faults();
