@@ -15,6 +15,7 @@ use futures::{StreamExt, stream};
 use object_store::path::Path;
 use rustc_hash::FxHashSet;
 use std::collections::{BTreeMap, BTreeSet};
+use tidewater_model::planted::planted;
 use tidewater_model::{Code, DbId, Result, ShardId, SnapshotId, Timestamp};
 
 /// What a node remembers between its looks.
@@ -134,6 +135,9 @@ impl Lake {
     }
 
     async fn delete_at_once(&self, returned: Vec<Path>) -> Outcome<bool> {
+        if planted("keep-replaced-files") {
+            return Ok(false);
+        }
         let Some(first) = returned.first() else { return Ok(false) };
         tracing::warn!(objects = returned.len(), %first, "deleting erased databases' files that have come back");
         match self.objects.delete(returned).await?.iter().next() {
