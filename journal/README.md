@@ -8,6 +8,7 @@ bug, named after its symptom.
 - [Raft: our own core, one log for all groups, and a floor after every start](replication.md)
 - [Reads without a clock, and mostly without a round](reads.md)
 - [One state machine for each edge](edge-core.md)
+- [An edge's loop, and what its parts give each other](loops.md)
 - [Giving a leader's state to parts](leader-parts.md)
 - [Incarnations of a group's log](incarnations.md)
 - [Catching up by what differs](catching-up.md)
