@@ -110,6 +110,13 @@ impl<'a> ValueRef<'a> {
         }
     }
 
+    /// The first value of bytes that may be anything, and what follows it.
+    pub fn take(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        // Postcard would read the tag as a varint, which may be padded.
+        bytes.first().filter(|tag| **tag <= BLOB)?;
+        postcard::take_from_bytes(bytes).ok()
+    }
+
     /// Reads back values that [`ValueRef::encode`] wrote. Checksums guard them, so a bad one is a bug.
     #[inline]
     pub fn decode_all(bytes: &'a [u8]) -> impl Iterator<Item = Self> + Clone + 'a {
