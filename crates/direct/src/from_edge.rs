@@ -11,13 +11,28 @@ const CLOSING: u8 = 4;
 
 const HAS_MORE: u8 = 1;
 const IS_ROWS: u8 = 2;
+const IS_BROKEN: u8 = 4;
 const NO_LEADER: u32 = u32::MAX;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum FromEdge<'a> {
-    Reply { head: ReplyHead<'a>, body: &'a [u8] },
-    More { id: u32, has_more: bool, body: &'a [u8] },
-    Columns { slot: u16, json: &'a [u8] },
+    Reply {
+        head: ReplyHead<'a>,
+        body: &'a [u8],
+    },
+    More {
+        id: u32,
+        has_more: bool,
+        body: &'a [u8],
+    },
+    /// A `MORE` which says that the rest of the reply is lost.
+    BrokenOff {
+        id: u32,
+    },
+    Columns {
+        slot: u16,
+        json: &'a [u8],
+    },
     Closing,
 }
 
@@ -43,8 +58,11 @@ impl<'a> FromEdge<'a> {
         Ok(Some(match kind {
             REPLY => Self::Reply { head: ReplyHead::read(&mut fields)?, body: fields.rest() },
             MORE => {
-                let (id, has_more) = (fields.u32()?, fields.u8()? & HAS_MORE != 0);
-                Self::More { id, has_more, body: fields.rest() }
+                let (id, flags) = (fields.u32()?, fields.u8()?);
+                match flags & IS_BROKEN {
+                    0 => Self::More { id, has_more: flags & HAS_MORE != 0, body: fields.rest() },
+                    _ => Self::BrokenOff { id },
+                }
             }
             COLUMNS => Self::Columns { slot: fields.slot()?, json: fields.rest() },
             CLOSING => Self::Closing,
@@ -60,6 +78,10 @@ impl<'a> FromEdge<'a> {
                 out.extend(id.to_le_bytes());
                 out.push(if has_more { HAS_MORE } else { 0 });
                 out.extend_from_slice(body);
+            }),
+            Self::BrokenOff { id } => put_frame(out, MORE, |out| {
+                out.extend(id.to_le_bytes());
+                out.push(IS_BROKEN);
             }),
             Self::Columns { slot, json } => put_frame(out, COLUMNS, |out| {
                 out.extend(slot.to_le_bytes());

@@ -52,6 +52,7 @@ fn edge_frames<'a>(text: &'a str, slot: u16, body: &'a [u8]) -> Vec<FromEdge<'a>
         FromEdge::Columns { slot, json: text.as_bytes() },
         FromEdge::Reply { head, body },
         FromEdge::More { id: 9, has_more, body },
+        FromEdge::BrokenOff { id: 9 },
         FromEdge::Closing,
     ]
 }
