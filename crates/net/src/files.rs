@@ -2,11 +2,9 @@
 
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
-use tidewater_replication::RealDisk;
-use tidewater_replication::disk::damage::read_remains;
-use tidewater_replication::disk::make_folder_with_mode;
+use tidewater_files::{read_around, unless_lost};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum FileKind {
@@ -34,13 +32,17 @@ pub fn write_file(path: &Path, contents: impl AsRef<[u8]>, kind: FileKind) -> io
 
 /// Makes a folder and those above it, durably.
 pub fn make_folder(path: &Path, kind: FileKind) -> io::Result<()> {
-    make_folder_with_mode(path, if kind == FileKind::Public { 0o777 } else { 0o700 })
+    tidewater_files::make_folder(path, if kind == FileKind::Public { 0o777 } else { 0o700 })
 }
 
 /// A text file in a node's folder, with zeros where the disk can't read it. Empty if there is none.
 pub fn read_what_is_left(folder: &Path, name: &str) -> io::Result<String> {
-    let remains = read_remains(&RealDisk::new(folder)?, name)?;
-    Ok(remains.map(|it| String::from_utf8_lossy(&it.bytes).into_owned()).unwrap_or_default())
+    let read = File::open(folder.join(name)).and_then(|file| {
+        let mut bytes = vec![0; file.metadata()?.len() as usize];
+        read_around(|part, at| file.read_exact_at(part, at).map(|()| part.len()), &mut bytes, 0)?;
+        Ok(bytes)
+    });
+    Ok(String::from_utf8_lossy(&unless_lost(read)?.unwrap_or_default()).into_owned())
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 //! The id comes from the keys, which every node has before it first starts. It is a hash of the one
 //! random key that is never rotated, so clusters of every version have one.
 
-use crate::{FileKind, read_what_is_left, write_file};
+use crate::{FileKind, make_folder, read_what_is_left, write_file};
 use std::{fs, io, path::Path};
 use tidewater_model::config::{ClusterConfig, NodeConfig};
 use tidewater_model::lineage::ClusterId;
@@ -41,6 +41,7 @@ fn read_label(text: &str) -> Option<ClusterId> {
 
 /// A store node needs none of the keys that name a cluster, and then has the default id.
 pub(crate) fn claim_folder(config: &ClusterConfig, me: &NodeConfig) -> io::Result<ClusterId> {
+    make_folder(&me.dir, FileKind::Secret)?;
     let hash = |key: Vec<u8>| {
         let hash = blake3::derive_key("tidewater cluster id", &key);
         ClusterId(u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")))

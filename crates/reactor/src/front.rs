@@ -2,6 +2,7 @@
 //! the loop, so neither crate needs the other.
 
 use crate::Ready;
+use std::pin::Pin;
 use std::time::Instant;
 use tidewater_model::home::{GroupCall, GroupReply, Refusal};
 use tidewater_model::{GroupId, NodeId};
@@ -27,10 +28,14 @@ pub enum FrontCall {
 /// How one try at one node ended. Each call gets exactly one.
 pub enum Outcome {
     Answered(Result<GroupReply, Refusal>),
-    /// No node has seen the call.
+    /// No node has seen the call. That may be no fault of the leader's, since a loop forwards only
+    /// small calls, and only on a direct link that is open.
     NotSent,
     /// It was forwarded, and no reply will come. It may still be applied until its lease ends.
     Unknown,
+    /// It was forwarded, and its leader is silent or slow, or its reply is large. Whoever awaits this
+    /// decides when to give up, and abandons the call by dropping it. It gives one of the others.
+    Later(Pin<Box<dyn Future<Output = Outcome> + Send>>),
 }
 
 /// The clients' connections of one loop. The loop calls these in order, in each turn.

@@ -4,47 +4,13 @@
 //! over it fail and a peer repairs it, while the blocks around it stay of use.
 
 use super::{Disk, File};
-use rustix::io::Errno;
 use std::io;
-
-/// The kernel reads a file, or fails to, this much at a time.
-pub(super) const BLOCK_BYTES: usize = 4096;
-
-/// Whether the error says that stored bytes are lost. File systems that keep checksums have their
-/// own codes for that.
-pub fn is_damage(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::UCLEAN | Errno::BADMSG))
-}
-
-/// `None` if a file that was to be opened is missing or damaged.
-pub fn unless_lost<T>(opened: io::Result<T>) -> io::Result<Option<T>> {
-    match opened {
-        Err(error) if error.kind() == io::ErrorKind::NotFound || is_damage(&error) => Ok(None),
-        other => other.map(Some),
-    }
-}
+pub(super) use tidewater_files::BLOCK_BYTES;
+pub use tidewater_files::{is_damage, unless_lost};
 
 /// Fills `buffer`, with zeros for what is damaged or beyond the end. Says whether any was damaged.
 pub fn read_around(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
-    let read = |part: &mut [u8], offset| {
-        let (read, is_damaged) = match file.read_at(part, offset) {
-            Err(error) if is_damage(&error) => (0, true),
-            other => (other?, false),
-        };
-        part[read..].fill(0);
-        io::Result::Ok(is_damaged)
-    };
-    if !read(buffer, offset)? {
-        return Ok(false);
-    }
-    let mut done = 0;
-    while done < buffer.len() {
-        let at = offset + done as u64;
-        let end = buffer.len().min(done + BLOCK_BYTES - (at % BLOCK_BYTES as u64) as usize);
-        read(&mut buffer[done..end], at)?;
-        done = end;
-    }
-    Ok(true)
+    tidewater_files::read_around(|part, at| file.read_at(part, at), buffer, offset)
 }
 
 /// Writes even into a damaged block, which the kernel would have to read to change a part of it.

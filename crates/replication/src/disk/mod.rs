@@ -16,7 +16,7 @@ mod real;
 mod real_file;
 mod simulated;
 
-pub use real::{RealDisk, make_folder_with_mode};
+pub use real::RealDisk;
 pub use simulated::SimDisk;
 
 use std::{io, ops::Range};

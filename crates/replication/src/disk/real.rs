@@ -6,7 +6,6 @@ use super::real_file::{ReadErrors, RealFile, stop_reading_ahead, warn_of_waiting
 use super::{Disk, File, folder_of};
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io, sync::Arc};
 
@@ -78,18 +77,7 @@ impl RealDisk {
 
 /// Syncs each new folder's parent, so that callers need only think about files.
 fn make_folder(folder: &Path) -> io::Result<()> {
-    make_folder_with_mode(folder, 0o777)
-}
-
-/// Makes a folder and those above it, so that they outlast a power cut.
-pub fn make_folder_with_mode(folder: &Path, mode: u32) -> io::Result<()> {
-    let folder = std::path::absolute(folder)?;
-    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else {
-        return Ok(());
-    };
-    make_folder_with_mode(parent, mode)?;
-    fs::DirBuilder::new().recursive(true).mode(mode).create(&folder)?;
-    fs::File::open(parent)?.sync_all()
+    tidewater_files::make_folder(folder, 0o777)
 }
 
 fn unless_missing(result: io::Result<()>) -> io::Result<()> {
