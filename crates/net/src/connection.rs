@@ -1,22 +1,23 @@
-//! One connection to a peer: its send buffer, its pending calls, and the loops that move bytes.
+//! One connection to a peer: its send buffer, its pending calls, and what each frame means.
 //!
+//! It does no I/O. Its bytes are moved by a [task](crate::carrying) or by a [loop](crate::links).
 //! A connection that closes is never reopened, and fails its pending calls as unknown.
 
 use crate::frame::{Frame, Head, Kind, Traffic};
 use crate::lease::Lease;
+use crate::links::{LoopWaiter, Port};
 use crate::segments::{Meter, Segments};
 use crate::upkeep::TICK;
 use crate::{CallError, Incoming, Net, Responder, Service, Shared};
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::{io, time::Duration};
+use std::time::Duration;
 use tidewater_model::NodeId;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::Instant;
 
 /// While this much waits to be sent, further messages are dropped and calls refused.
@@ -25,16 +26,27 @@ const SEND_BUFFER_BYTES: usize = 128 << 20;
 /// the largest one that may be queued ahead of other clients'.
 const CLIENT_BYTES: usize = 512 << 10;
 /// A buffer that one large frame has stretched past this is let go.
-const KEPT_BUFFER_BYTES: usize = 1 << 20;
-const READ_BYTES: usize = 64 << 10;
-/// Progress is counted in pieces of this size.
-const WRITE_BYTES: usize = 256 << 10;
+pub(crate) const KEPT_BUFFER_BYTES: usize = 1 << 20;
+/// A live peer gives a sign of life within this and a round trip.
+const SILENCE: Duration = Duration::from_millis(300);
 /// Counted in our own ticks, so that a pause of this process isn't blamed on the peer.
 const SILENT_TICKS_UNTIL_DEAD: u32 = 50;
-/// Frames in flight on a link with injected latency.
-const DELAYED_FRAMES: usize = 65_536;
 
-pub(crate) type Waiter = oneshot::Sender<Result<Bytes, CallError>>;
+/// Whoever waits for a call's reply. Dropping it fails the call as unknown.
+pub(crate) enum Waiter {
+    Task(oneshot::Sender<Result<Bytes, CallError>>),
+    Loop(LoopWaiter),
+}
+
+impl Waiter {
+    pub fn end(self, outcome: Result<Bytes, CallError>) {
+        match self {
+            Self::Task(waiter) => drop(waiter.send(outcome)),
+            Self::Loop(mut waiter) => waiter.end(outcome),
+        }
+    }
+}
+
 pub(crate) type Awaited = oneshot::Receiver<Result<Bytes, CallError>>;
 
 pub(crate) struct Connection {
@@ -58,6 +70,8 @@ enum Phase {
 #[derive(Default)]
 struct State {
     closed: bool,
+    /// The loop that moves its bytes, and its slot there. Without one, a task does.
+    driver: Option<(Arc<Port>, usize)>,
     /// Whole frames that go before `buffer`. They are queued as they are, since a copy under the
     /// lock would keep serving threads waiting.
     ahead: Vec<Vec<u8>>,
@@ -120,6 +134,20 @@ impl Pending {
             self.0.signal(&mut state, (Kind::StandsFor, Service::Node, call.1));
             self.0.renew_lease(&mut state);
         }
+    }
+
+    pub fn is_silent(&self, net: &Net) -> bool {
+        self.0.is_silent(net)
+    }
+
+    /// Gives the reply to a loop's call to a task instead. `None` if the call has ended.
+    pub fn await_in_a_task(&self) -> Option<Awaited> {
+        let (mut state, (waiter, reply)) = (self.0.state.lock(), oneshot::channel());
+        let earlier = std::mem::replace(state.waiters.get_mut(&self.1)?, Waiter::Task(waiter));
+        if let Waiter::Loop(earlier) = earlier {
+            earlier.dismiss();
+        }
+        Some(reply)
     }
 
     /// Returns once nothing up to this call's end has been written for `patience`.
@@ -196,8 +224,12 @@ impl Connection {
     }
 
     pub fn close(&self) {
-        *self.state.lock() = State { closed: true, ..State::default() };
+        let mut state = self.state.lock();
+        let driver = state.driver.take();
+        *state = State { closed: true, ..State::default() };
+        drop(state);
         self.phase.send_replace(Phase::Closed);
+        driver.into_iter().for_each(|(port, slot)| port.ask_to_write(slot));
     }
 
     /// Takes no more calls, and says goodbye once those that it has are answered or `given_up`.
@@ -224,7 +256,7 @@ impl Connection {
     fn take_goodbye(&self) {
         let mut state = self.state.lock();
         state.closed = true;
-        state.waiters.drain().for_each(|(_, waiter)| drop(waiter.send(Err(CallError::NotSent))));
+        state.waiters.drain().for_each(|(_, waiter)| waiter.end(Err(CallError::NotSent)));
         drop(state);
         self.close();
     }
@@ -241,6 +273,12 @@ impl Connection {
 
     pub fn silence(&self) -> Duration {
         TICK * self.state.lock().silent_ticks.unwrap_or(0)
+    }
+
+    pub fn is_silent(&self, net: &Net) -> bool {
+        // The first test spares the hot path a look through the configuration.
+        let silence = self.silence();
+        silence > SILENCE && silence > SILENCE + net.round_trip(self.peer)
     }
 
     /// Queues a message, if there is room.
@@ -351,8 +389,10 @@ impl Connection {
         }
         let size = append(state).ok_or(Unsent::Overflows)?;
         state.queued_bytes += size as u64;
-        if waiting == 0 {
-            self.queued.notify_one();
+        match &state.driver {
+            _ if waiting > 0 => {}
+            Some((port, slot)) => port.ask_to_write(*slot),
+            None => self.queued.notify_one(),
         }
         state.owes_sign_of_life = false;
         if kind.wants_sign_of_life() {
@@ -367,6 +407,18 @@ impl Connection {
         service: Service,
         request: &T,
     ) -> Result<(Pending, Awaited), Unsent> {
+        let (waiter, reply) = oneshot::channel();
+        Ok((self.call_for(|| Waiter::Task(waiter), kind, service, request)?, reply))
+    }
+
+    /// The waiter is made only if the call is sent.
+    pub fn call_for<T: Serialize + ?Sized>(
+        self: Arc<Self>,
+        waiter: impl FnOnce() -> Waiter,
+        kind: Kind,
+        service: Service,
+        request: &T,
+    ) -> Result<Pending, Unsent> {
         let mut state = self.state.lock();
         state.last_call += 1;
         let head @ (_, _, call) = (kind, service, state.last_call);
@@ -386,11 +438,10 @@ impl Connection {
                 size
             })?;
         }
-        let (waiter, reply) = oneshot::channel();
-        state.waiters.insert(call, waiter);
+        state.waiters.insert(call, waiter());
         state.renews_lease |= service == Service::Group;
         drop(state);
-        Ok((Pending(self, call), reply))
+        Ok(Pending(self, call))
     }
 
     /// Keeps asking for signs of life as a call would, for one that has gone by another connection.
@@ -398,7 +449,7 @@ impl Connection {
         let mut state = self.state.lock();
         state.last_call += 1;
         let call = state.last_call;
-        state.waiters.insert(call, oneshot::channel().0);
+        state.waiters.insert(call, Waiter::Task(oneshot::channel().0));
         drop(state);
         Pending(self, call)
     }
@@ -426,107 +477,51 @@ impl Connection {
         }
     }
 
-    /// Moves bytes both ways until the connection fails or is closed.
-    pub async fn run(
-        self: Arc<Self>,
-        net: &Net,
-        reader: impl AsyncRead + Unpin,
-        writer: impl AsyncWrite + Unpin,
-        one_way_delay: Duration,
-    ) {
+    /// Its ends have greeted each other.
+    pub fn open(self: &Arc<Self>, net: &Net) {
         self.tell_clock(&mut self.state.lock());
         self.phase.send_replace(Phase::Open);
         net.0.connections.lock().push(self.clone());
-        let (delayed, mut due) = mpsc::channel::<(Instant, Frame)>(DELAYED_FRAMES);
-        let delaying = async {
-            while let Some((time, frame)) = due.recv().await {
-                if time > Instant::now() {
-                    tokio::time::sleep_until(time).await;
-                }
-                self.receive(net, frame);
-            }
-        };
-        let reading = async {
-            let error = self.read(net, reader, one_way_delay, delayed).await.unwrap_err();
-            tracing::debug!(peer = %self.peer, %error, "connection ended");
-        };
-        tokio::select! {
-            biased;
-            _ = self.write(writer) => {}
-            // Frames that were sent before the peer hung up are still delivered.
-            _ = futures::future::join(reading, delaying) => {}
-            _ = self.wait_for(|phase| phase == Phase::Closed) => {}
-        }
-        self.close();
     }
 
-    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
-        let mut sending = Vec::new();
-        loop {
-            self.queued.notified().await;
-            // What those tasks queue then shares the packet.
-            tidewater_threads::after_ready_tasks().await;
-            let ahead = {
-                let mut state = self.state.lock();
-                std::mem::swap(&mut sending, &mut state.buffer);
-                (state.client_bytes, state.ahead_bytes) = (0, 0);
-                std::mem::take(&mut state.ahead)
-            };
-            for piece in ahead.iter().chain([&sending]).flat_map(|it| it.chunks(WRITE_BYTES)) {
-                writer.write_all(piece).await?;
-                self.written_bytes.fetch_add(piece.len() as u64, Relaxed);
-            }
-            writer.flush().await?;
-            sending.clear();
-            sending.shrink_to(KEPT_BUFFER_BYTES);
-        }
+    pub async fn closed(&self) {
+        self.wait_for(|phase| phase == Phase::Closed).await;
     }
 
-    async fn read(
-        self: &Arc<Self>,
-        net: &Net,
-        mut reader: impl AsyncRead + Unpin,
-        delay: Duration,
-        delayed: mpsc::Sender<(Instant, Frame)>,
-    ) -> io::Result<std::convert::Infallible> {
-        let (mut buffer, mut unbroken_since) = (BytesMut::new(), None);
-        loop {
-            if buffer.capacity() - buffer.len() < READ_BYTES / 8 {
-                buffer.reserve(READ_BYTES);
-            }
-            let read = reader.read_buf(&mut buffer).await;
-            // A cut link is silent, as on a real network, and what it held back may come late.
-            while net.is_cut(self.next_hop()) {
-                tokio::time::sleep(TICK).await;
-            }
-            if read? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-            let mut wants_sign_of_life = false;
-            while let Some(frame) = Frame::take(&mut buffer)? {
-                wants_sign_of_life |= frame.kind.wants_sign_of_life();
-                if buffer.is_empty() && frame.body.len() > KEPT_BUFFER_BYTES {
-                    buffer = BytesMut::new();
-                }
-                if delay.is_zero() {
-                    self.receive(net, frame);
-                } else {
-                    let _ = delayed.send((Instant::now() + delay, frame)).await;
-                }
-            }
-            if buffer.is_empty() || self.traffic != Traffic::Fast {
-                unbroken_since = None;
-            } else if unbroken_since.get_or_insert_with(Instant::now).elapsed() >= TICK {
-                unbroken_since = Some(Instant::now());
-                let _ = net.0.backlogged.send(self.peer);
-            }
-            let mut state = self.state.lock();
-            state.silent_ticks = None;
-            state.owes_sign_of_life |= wants_sign_of_life || !buffer.is_empty();
-        }
+    /// Has a loop hear of what is queued, and keep the ticks, from now on.
+    pub fn drive_from(&self, port: Arc<Port>, slot: usize) {
+        self.state.lock().driver = Some((port, slot));
     }
 
-    fn receive(self: &Arc<Self>, net: &Net, Frame { kind, service, call, body }: Frame) {
+    pub fn is_driven_by_a_loop(&self) -> bool {
+        self.state.lock().driver.is_some()
+    }
+
+    /// Wakes the task that moves its bytes, once there are some.
+    pub async fn queued(&self) {
+        self.queued.notified().await;
+    }
+
+    /// Swaps the send buffer for an empty one, and returns the frames that go before it. `None` once
+    /// the connection is closed.
+    pub fn take_queued(&self, empty: &mut Vec<u8>) -> Option<Vec<Vec<u8>>> {
+        let mut state = self.state.lock();
+        std::mem::swap(empty, &mut state.buffer);
+        (state.client_bytes, state.ahead_bytes) = (0, 0);
+        (!state.closed).then(|| std::mem::take(&mut state.ahead))
+    }
+
+    pub fn note_written(&self, bytes: usize) {
+        self.written_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub fn note_sign_of_life(&self, wants_one_back: bool) {
+        let mut state = self.state.lock();
+        state.silent_ticks = None;
+        state.owes_sign_of_life |= wants_one_back;
+    }
+
+    pub fn receive(self: &Arc<Self>, net: &Net, Frame { kind, service, call, body }: Frame) {
         let outcome = match kind {
             Kind::Message | Kind::Call => {
                 let responder = match kind {
@@ -582,7 +577,7 @@ impl Connection {
             }
         };
         if let Some(waiter) = self.take_waiter(call) {
-            let _ = waiter.send(outcome);
+            waiter.end(outcome);
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Each end also says which cluster versions it speaks, even to a peer that it then refuses, so that one
 //! which is too old or too new finds out.
 
+use crate::carrying::{Stream, carry};
 use crate::connection::Connection;
 use crate::frame::Traffic;
 use crate::segments::Meter;
@@ -14,11 +15,11 @@ use tidewater_formats::{codec, earlier};
 use tidewater_model::config::Role;
 use tidewater_model::updates::{ClusterVersion, NodeVersion};
 use tidewater_model::{NodeId, lineage::ClusterId};
-use tidewater_threads::Socket;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsStream;
 use tokio_util::task::AbortOnDropHandle;
 
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
@@ -31,13 +32,9 @@ pub(crate) static COPIES: LazyLock<Runtime> = LazyLock::new(|| {
     builder.worker_threads(1).thread_name("copies").enable_time().build().expect("a thread starts")
 });
 
-type Reader = Box<dyn AsyncRead + Unpin + Send>;
-type Writer = Box<dyn AsyncWrite + Unpin + Send>;
-
 /// A stream whose ends have greeted each other.
 struct Greeted {
-    reader: Reader,
-    writer: Writer,
+    stream: Box<dyn Stream>,
     /// The highest that both know.
     version: ClusterVersion,
 }
@@ -60,11 +57,6 @@ struct Greeting {
 
 fn dev_folder(net: &Net) -> Option<PathBuf> {
     net.config().dev.as_ref().map(|dev| dev.cuts.clone())
-}
-
-fn halves(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> (Reader, Writer) {
-    let (reader, writer) = tokio::io::split(stream);
-    (Box::new(reader), Box::new(writer))
 }
 
 /// Dials, runs the connection, and makes way for the next one when it ends.
@@ -91,7 +83,7 @@ async fn run(net: &Net, connection: &Arc<Connection>, greeted: Greeted, delay: D
     let (traffic, net, connection) = (connection.traffic, net.clone(), connection.clone());
     let running = async move {
         let _watch = close_once_outgrown(&net, &connection, greeted.version);
-        connection.run(&net, greeted.reader, greeted.writer, delay).await;
+        carry(&net, connection, greeted.stream, delay).await;
     };
     match traffic {
         Traffic::Copy
@@ -99,8 +91,7 @@ async fn run(net: &Net, connection: &Arc<Connection>, greeted: Greeted, delay: D
         | Traffic::Through(_)
         | Traffic::CopyThrough(_)
         | Traffic::Probe => drop(AbortOnDropHandle::new(COPIES.spawn(running)).await),
-        Traffic::Thread(thread) => tidewater_threads::run_on(thread.into(), running).await,
-        Traffic::Fast | Traffic::Bulk | Traffic::LossNotes => running.await,
+        Traffic::Fast | Traffic::Thread(_) | Traffic::Bulk | Traffic::LossNotes => running.await,
     }
 }
 
@@ -129,14 +120,11 @@ async fn dial(net: &Net, connection: &Connection) -> io::Result<Greeted> {
     let (peer, hop, traffic) = (connection.peer, connection.next_hop(), connection.traffic);
     let socket = open_socket(net, hop).await?;
     connection.set_meter(net, Meter::of(&socket));
-    let socket = Socket::new(socket);
     let handshakes = async {
         let first = greet(net, socket, hop, traffic, Some(peer).filter(|it| *it != hop)).await?;
         match hop == peer {
             true => Ok(first),
-            false => {
-                greet(net, tokio::io::join(first.reader, first.writer), peer, traffic, None).await
-            }
+            false => greet(net, first.stream, peer, traffic, None).await,
         }
     };
     timeout(HANDSHAKE_TIME, handshakes).await?
@@ -156,14 +144,16 @@ async fn open_socket(net: &Net, node: NodeId) -> io::Result<TcpStream> {
 
 async fn greet(
     net: &Net,
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    stream: impl Stream,
     to: NodeId,
     traffic: Traffic,
     onward: Option<NodeId>,
 ) -> io::Result<Greeted> {
-    let (mut reader, mut writer) = match net.certificates() {
-        Some(tls) => halves(tls.to_nodes().connect(tls::identity(to), stream).await?),
-        None => halves(stream),
+    let mut stream: Box<dyn Stream> = match net.certificates() {
+        Some(tls) => {
+            Box::new(TlsStream::from(tls.to_nodes().connect(tls::identity(to), stream).await?))
+        }
+        None => Box::new(stream),
     };
     let greeting = Greeting {
         version: net.own_version(),
@@ -175,26 +165,25 @@ async fn greet(
         traffic: traffic.go_between().map_or(traffic, Traffic::Through),
         onward,
     };
-    say(&mut writer, &greeting).await?;
-    let answer = codec::decode(&listen(&mut reader).await?).map_err(io::Error::other)?;
-    Ok(Greeted { reader, writer, version: net.agree_with(&answer)? })
+    say(&mut stream, &greeting).await?;
+    let answer = codec::decode(&listen(&mut stream).await?).map_err(io::Error::other)?;
+    Ok(Greeted { stream, version: net.agree_with(&answer)? })
 }
 
-async fn say(writer: &mut Writer, value: &impl Serialize) -> io::Result<()> {
+async fn say(writer: &mut impl Stream, value: &impl Serialize) -> io::Result<()> {
     let bytes = codec::encode(value);
     writer.write_all(&[&(bytes.len() as u16).to_be_bytes(), &bytes[..]].concat()).await?;
     writer.flush().await
 }
 
-async fn listen(reader: &mut Reader) -> io::Result<Vec<u8>> {
+async fn listen(reader: &mut impl Stream) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; reader.read_u16().await?.into()];
     reader.read_exact(&mut bytes).await.map(|_| bytes)
 }
 
 /// Passes bytes both ways, until both ends have hung up.
-async fn put_through(net: Net, (reader, writer): (Reader, Writer), to: NodeId) -> io::Result<()> {
-    let (mut caller, mut callee) =
-        (tokio::io::join(reader, writer), Socket::new(open_socket(&net, to).await?));
+async fn put_through(net: Net, mut caller: Box<dyn Stream>, to: NodeId) -> io::Result<()> {
+    let mut callee = open_socket(&net, to).await?;
     let passing = async move { tokio::io::copy_bidirectional(&mut caller, &mut callee).await };
     COPIES.spawn(passing).await?.map(drop)
 }
@@ -220,7 +209,7 @@ async fn adopt(net: Net, stream: TcpStream) {
         Err(error) => return tracing::info!(%error, "refused a peer"),
     };
     if let Some(to) = greeting.onward {
-        let ended = put_through(net, (greeted.reader, greeted.writer), to).await;
+        let ended = put_through(net, greeted.stream, to).await;
         return tracing::debug!(from = %greeting.from, %to, ?ended, "a detour has ended");
     }
     let connection = Connection::new(&net, greeting.from, greeting.traffic, began);
@@ -240,19 +229,18 @@ async fn adopt(net: Net, stream: TcpStream) {
 
 async fn welcome(net: &Net, stream: TcpStream) -> io::Result<(Greeting, Greeted)> {
     stream.set_nodelay(true)?;
-    let stream = Socket::new(stream);
-    let (certificate, (mut reader, mut writer)) = match net.certificates() {
+    let (certificate, mut stream): (_, Box<dyn Stream>) = match net.certificates() {
         Some(tls) => {
             let stream = tls.for_peers().accept(stream).await?;
             let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-            (chain.first().cloned(), halves(stream))
+            (chain.first().cloned(), Box::new(TlsStream::from(stream)))
         }
-        None => (None, halves(stream)),
+        None => (None, Box::new(stream)),
     };
     let is_from = |node| {
         net.certificates().is_none() || certificate.as_ref().is_some_and(|it| tls::names(it, node))
     };
-    let greeting = listen(&mut reader).await?;
+    let greeting = listen(&mut stream).await?;
     if let Some((cluster, from)) = earlier::greeter(&greeting) {
         if ClusterId(cluster) == net.cluster() && is_from(NodeId(from)) {
             net.note_outdated(NodeId(from));
@@ -272,8 +260,8 @@ async fn welcome(net: &Net, stream: TcpStream) -> io::Result<(Greeting, Greeted)
         return Err(io::Error::other(format!("its certificate isn't node {}'s", greeting.from)));
     }
     let agreed = net.agree_with(&greeting.version);
-    say(&mut writer, &net.own_version()).await?;
-    Ok((greeting, Greeted { reader, writer, version: agreed? }))
+    say(&mut stream, &net.own_version()).await?;
+    Ok((greeting, Greeted { stream, version: agreed? }))
 }
 
 fn forget(net: &Net, connection: &Arc<Connection>) {

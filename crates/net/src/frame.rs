@@ -61,7 +61,7 @@ pub(crate) enum Traffic {
     Bulk,
     /// As `Bulk`, and its bytes are moved by a thread that serves no requests.
     Copy,
-    /// As `Fast`, for the calls of a further serving thread. Their replies come straight back to it.
+    /// As `Fast`, for the calls of one of 0.4.1's further serving threads.
     Thread(u16),
     /// As `Copy`, for the clients' requests and replies that their own connection has no room for.
     Overflow,
@@ -98,10 +98,6 @@ impl Service {
             Self::Probe => Traffic::Probe,
             Self::LossNotes => Traffic::LossNotes,
             Self::Ship | Self::Query => Traffic::Bulk,
-            Self::Group | Self::Node => match tidewater_threads::current() {
-                Some(thread @ 1..) => Traffic::Thread(thread as u16),
-                _ => Traffic::Fast,
-            },
             _ => Traffic::Fast,
         }
     }

@@ -6,6 +6,7 @@
 
 pub mod addresses;
 mod answering;
+mod carrying;
 mod certificates;
 pub mod client_files;
 mod clock;
@@ -18,7 +19,9 @@ mod frame;
 pub mod gathering;
 mod identity;
 mod incoming;
+mod intake;
 mod lease;
+mod links;
 pub mod loopback;
 mod overflow;
 mod parting;
@@ -34,10 +37,12 @@ pub use files::{FileKind, make_folder, read_what_is_left, write_file};
 pub use frame::Service;
 pub use incoming::{Incoming, Responder};
 pub use lease::{LEASE, LEASE_HAS_ENDED};
+pub use links::Links;
 pub use segments::Segments;
 pub use settings::OwnFile;
 pub use upkeep::{Cuts, keys_folder, read_config};
 
+use bytes::Bytes;
 use connection::{Connection, Pending, Unsent};
 use frame::{Kind, Traffic};
 use parking_lot::{Mutex, RwLock};
@@ -95,7 +100,9 @@ struct Shared {
     cuts: RwLock<Cuts>,
     detours: detours::Detours,
     time: Mutex<clock::Measurements>,
-    services: RwLock<FxHashMap<Service, Vec<mpsc::Sender<Incoming>>>>,
+    services: RwLock<FxHashMap<Service, Sink>>,
+    /// The loop that takes over connections to other edges, once there is one.
+    port: watch::Sender<Option<Arc<links::Port>>>,
     /// The connection that carries what this node sends.
     outgoing: RwLock<FxHashMap<(NodeId, Traffic), Arc<Connection>>>,
     /// Every live connection. When two nodes dial each other at once, there are two for a kind of traffic.
@@ -105,6 +112,12 @@ struct Shared {
     erased: Arc<Erased>,
     erasures: watch::Sender<()>,
     closing: CancellationToken,
+}
+
+/// Where a service's messages wait for it.
+enum Sink {
+    Task(mpsc::Sender<Incoming>),
+    Loop(Arc<links::Port>),
 }
 
 impl Net {
@@ -126,6 +139,7 @@ impl Net {
             config: RwLock::new(Arc::new(config)),
             time: Mutex::default(),
             services: RwLock::default(),
+            port: watch::Sender::default(),
             outgoing: RwLock::default(),
             connections: Mutex::default(),
             stopped: broadcast::Sender::new(STOPPED_QUEUE),
@@ -208,6 +222,11 @@ impl Net {
         self.0.outgoing.read().get(&way).map_or(Duration::ZERO, |connection| connection.silence())
     }
 
+    /// Whether that is for longer than a live node would take.
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.existing(node, self.way_to(node, Service::Group)).is_some_and(|it| it.is_silent(self))
+    }
+
     /// Names a peer each time that its machine says that nothing listens on its port.
     pub fn stopped_peers(&self) -> broadcast::Receiver<NodeId> {
         self.0.stopped.subscribe()
@@ -240,19 +259,18 @@ impl Net {
 
     /// Takes the messages of several services, in one queue.
     pub fn serve_all(&self, services: &[Service]) -> mpsc::Receiver<Incoming> {
-        self.serve_on_threads(services, 1).remove(0)
+        let (sender, receiver) = mpsc::channel(SERVICE_QUEUE);
+        self.0.services.write().extend(services.iter().map(|it| (*it, Sink::Task(sender.clone()))));
+        receiver
     }
 
-    /// As [`Net::serve_all`], with a queue for the messages that arrive on each serving thread.
+    /// As [`Net::serve_all`], for a shell with several threads. The first one's queue gets everything.
     pub fn serve_on_threads(
         &self,
         services: &[Service],
         threads: usize,
     ) -> Vec<mpsc::Receiver<Incoming>> {
-        let (senders, receivers): (Vec<_>, _) =
-            (0..threads).map(|_| mpsc::channel(SERVICE_QUEUE)).unzip();
-        self.0.services.write().extend(services.iter().map(|service| (*service, senders.clone())));
-        receivers
+        (0..threads).map(|it| self.serve_all(if it == 0 { services } else { &[] })).collect()
     }
 
     /// Sends a message that may be lost. The receiver reads it with [`Incoming::decode`].
@@ -352,19 +370,13 @@ impl Net {
             *sent = true;
             reply.await.unwrap_or(Err(CallError::Unknown))?
         };
-        let decoded = match body.len() < LARGE_REPLY_BYTES {
-            true => frame::decode(&body),
-            false => workers::run(Priority::Client, move || frame::decode(&body)).await,
-        };
-        decoded.ok_or(CallError::Unknown)
+        decode_reply(body).await
     }
 
     fn deliver(&self, incoming: Incoming) {
         let refused = match self.0.services.read().get(&incoming.service) {
-            Some(queues) => {
-                let here = tidewater_threads::current().and_then(|thread| queues.get(thread));
-                here.unwrap_or(&queues[0]).try_send(incoming).err().map(|error| error.into_inner())
-            }
+            Some(Sink::Task(queue)) => queue.try_send(incoming).err().map(|it| it.into_inner()),
+            Some(Sink::Loop(port)) => port.deliver(incoming),
             None => Some(incoming),
         };
         if let Some(incoming) = refused {
@@ -388,4 +400,14 @@ impl Net {
         });
         connection.clone()
     }
+}
+
+async fn decode_reply<Reply: DeserializeOwned + Send + 'static>(
+    body: Bytes,
+) -> Result<Reply, CallError> {
+    let decoded = match body.len() < LARGE_REPLY_BYTES {
+        true => frame::decode(&body),
+        false => workers::run(Priority::Client, move || frame::decode(&body)).await,
+    };
+    decoded.ok_or(CallError::Unknown)
 }

@@ -39,7 +39,7 @@ impl Net {
         let connections = self.0.connections.lock();
         let mut to_peer = connections.iter().filter(|connection| connection.peer == from);
         if let Some(waiter) = to_peer.find_map(|connection| connection.take_waiter(call)) {
-            let _ = waiter.send(Ok(counted(parcel.slice_ref(reply))));
+            waiter.end(Ok(counted(parcel.slice_ref(reply))));
         }
     }
 }

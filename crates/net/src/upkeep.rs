@@ -43,7 +43,9 @@ pub(crate) async fn run(net: Net, config_file: Option<PathBuf>) {
     for tick in 0u64.. {
         tokio::time::sleep(TICK).await;
         net.0.connections.lock().retain(|connection| {
-            connection.tick();
+            if !connection.is_driven_by_a_loop() {
+                connection.tick();
+            }
             !connection.is_closed()
         });
         net.review_detours();

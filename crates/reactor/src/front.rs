@@ -19,6 +19,7 @@ pub struct HomeCall {
 }
 
 /// What the front door asks of its loop.
+#[expect(clippy::large_enum_variant, reason = "nearly all are calls, and a box would cost each")]
 pub enum FrontCall {
     Call(HomeCall),
     /// The client has gone, so the call's SQL may stop. The call still gets an outcome.

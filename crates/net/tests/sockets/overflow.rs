@@ -71,6 +71,7 @@ async fn outcomes(
         let mut config = config.clone();
         config.nodes[other].peer_port = relay(config.nodes[other].peer_port, link.clone()).await;
         let net = Net::start(config, me, None).await.unwrap();
+        super::drive(&net);
         net.answer(Service::Raft, 1, async |_, ()| ());
         net
     };

@@ -1,4 +1,4 @@
-//! Calls between nodes over real loopback sockets.
+//! Calls between nodes.
 
 use std::time::{Duration, Instant};
 use tidewater_model::NodeId;
@@ -18,6 +18,7 @@ fn two_nodes() -> (ClusterConfig, impl Sized) {
 
 async fn start(config: &ClusterConfig, node: NodeId) -> Net {
     let net = Net::start(config.clone(), node, None).await.unwrap();
+    super::drive(&net);
     net.answer(Service::Node, 8, |from, text: String| async move { format!("{from}:{text}") });
     net
 }
