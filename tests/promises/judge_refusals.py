@@ -3,13 +3,17 @@
 from __future__ import annotations
 
 import re
+from collections import defaultdict
 from itertools import pairwise
 
 from app_streams import blames_release
 from harness import Json
 from model import added_in
-from truth import NEVER, Truth
-from world import is_ok
+from operators import named_in
+from truth import NEVER, Past, Truth
+from world import Moment, is_ok
+
+MOST_NAMESAKES = 8  # that a node looks up for the cursor 1
 
 
 def names(plan: Json) -> dict[tuple[str, str], str]:
@@ -67,42 +71,99 @@ def stream_ends(t: Truth) -> None:
         )
 
 
-def is_held_back(t: Truth, line: Json) -> bool:
-    """Whether a feed that is bounded by time reads a default that some database has yet to take."""
-    said = re.search(r"has yet to take version (\d+) .* column (\w+) of", line["message"])
-    if not said or "_time >" not in line.get("sql", ""):
+def is_everywhere(line: Json) -> bool:
+    return is_ok(line) and not line["reply"]["groups_behind"]
+
+
+def retirements(t: Truth) -> dict[int, tuple[int, int]]:
+    """When each version may first have been retired or withdrawn, and when it surely was."""
+    found: dict[int, tuple[int, int]] = defaultdict(lambda: (NEVER, NEVER))
+    for line in t.of("publish", "steer"):
+        for version in (
+            [line["version"]]
+            if line["body"].get("withdraw")
+            else range(line["body"].get("retire_before", 0))
+        ):
+            surely = line["t1"] if is_everywhere(line) else NEVER
+            found[version] = min(found[version][0], line["t0"]), min(found[version][1], surely)
+    return found
+
+
+def blames_held_back(line: Json) -> bool:
+    return line.get("code") == "PAST_RETENTION" and "has yet to take" in line["message"]
+
+
+def may_be_behind(past: Past, version: int, at: Moment) -> bool:
+    """Whether a database may have been on an earlier version at a moment, by all its records."""
+    kind, number = at
+    records = sorted((it for it in past.records.values() if it.version), key=lambda it: it.lsn)
+    if not records or records[0].version >= version or (getattr(records[0], kind) or 0) > number:
         return False
-    version = int(said[1])
-    plan = t.model.plans.get(version, t.model.plans[1])
-    states = [t.state_at(db, line["at"]) for db in list(t.pasts)]
-    return version in map(added_in, plan["added"] | plan["formulas"]) and any(
-        not it or 0 < it.version < version for it in states
+    ends = [it for it in records if it.version >= version] + [past.deleted] * bool(past.deleted)
+    return all((getattr(it, kind) or NEVER) > number for it in ends)
+
+
+def is_held_back(t: Truth, line: Json) -> bool:
+    """Whether the query reads the default or formula that its error names, before some database
+    has taken it. Only a query that replays changes after a time can be refused for that."""
+    said = re.search(r"take version (\d+) .* column (\w+) of (\w+)", line["message"])
+    if not said or not re.search(rf"\*, _seq.* history\.{said[3]} WHERE _time >", line["sql"]):
+        return False
+    version, plan = int(said[1]), t.model.plans[line["stamp"]]
+    cid = names(plan).get((names(plan).get(("", said[3]), ""), said[2]), "")
+    is_filled = added_in(cid) == version and cid in plan["added"] | plan["formulas"]
+    return is_filled and any(may_be_behind(it, version, line["at"]) for it in t.pasts.values())
+
+
+def held_back(t: Truth) -> None:
+    for line in t.of("again"):
+        rule = "a feed is held back only by a default that it reads and a database lacks"
+        t.check("E2 H11", rule, not blames_held_back(line) or is_held_back(t, line), line)
+
+
+def may_refuse_cursor_one(t: Truth, line: Json) -> bool:
+    """Under a reused name, the cursor 1 is taken only if the lake shows that none of the name's
+    databases was created with rows. It can't show that of one that is erased, expired or lost."""
+    earlier = t.namesakes.get(line["db"], [])
+    if line["op"] != "listen" or line["at"] != ["record", 1] or not earlier:
+        return False
+    horizon = line["t1"] - (t.options["retention"] * 10**6 or NEVER) + 10**6
+    horizon = max([horizon, *(it["t1"] for it in t.of("disaster") if it["t0"] < line["t1"])])
+    holders = [t.pasts[it] for it in (line["db"], *earlier)]
+    return len(earlier) > MOST_NAMESAKES or any(
+        past.erasing < line["t1"]
+        or any(it.cause == "copy" or it.time < horizon for it in past.records.values())
+        for past in holders
     )
 
 
-def harms_to_older(line: Json) -> list[str]:
-    """What a release would do to the versions that it leaves live, in the words of its refusal."""
-    if line["op"] != "publish" or line["body"].get("retire_before") == line["version"]:
-        return []
-    strands = line["moves_data"] and "abandon_writes" not in line["body"]
-    return ["ROWID"] * line["takes_rowids"] + ["--abandon-writes"] * strands
+def unabandoned(line: Json) -> list[list[str]]:
+    """The names of each column that a release or a withdrawal moves, and has yet to abandon."""
+    given = set(line["body"].get("abandon_writes", []))
+    is_alone = line["body"].get("retire_before") == line["version"]
+    return [] if is_alone else [it for it in line["moves"] if not given & set(it)]
+
+
+def strands_rowids(line: Json) -> bool:
+    return bool(line.get("takes_rowids")) and line["body"].get("retire_before") != line["version"]
 
 
 def is_rightly_refused(line: Json) -> bool:
-    """A release with several moves may be asked for more names than it has given so far."""
-    words = harms_to_older(line) + ["--abandon-writes"] * line.get("moves_data", False)
-    return line["code"] == "BAD_REQUEST" and any(it in line["message"] for it in words)
+    """`releases` judges the names that a refusal asks for."""
+    is_for_rowids = strands_rowids(line) and "ROWID" in line["message"]
+    is_for_moves = bool(named_in(line, "--abandon-writes"))
+    return line["code"] == "BAD_REQUEST" and (is_for_rowids or is_for_moves)
 
 
 def releases(t: Truth) -> None:
     for line in t.of("publish", "steer"):
-        if harms_to_older(line):
-            t.check(
-                "V8", "a release that would harm a live version is refused", not is_ok(line), line
-            )
-        if "--abandon-writes" in line.get("message", ""):
-            is_needed = line["moves_data"] and line["body"].get("retire_before") != line["version"]
-            t.check("E2 V8", "only a release that moves data must abandon writes", is_needed, line)
+        left = unabandoned(line)
+        if left or strands_rowids(line):
+            rule = "a release that would harm a live version is refused"
+            t.check("V8", rule, not is_ok(line), line)
+        if asked := named_in(line, "--abandon-writes"):
+            rule = "a release is asked to abandon only what it moves and has yet to abandon"
+            t.check("E2 V8", rule, asked <= {name for it in left for name in it}, line)
 
 
 def restores(t: Truth) -> None:
@@ -118,4 +179,4 @@ def restores(t: Truth) -> None:
             )
 
 
-JUDGES = [stream_ends, releases, restores]
+JUDGES = [stream_ends, held_back, releases, restores]
