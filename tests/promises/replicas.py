@@ -106,6 +106,7 @@ def use(c: Client) -> None:
     c.world.is_mended.wait(200)
     for file in host.files:
         if not file.db.is_gone and file.version in [None, *c.world.versions]:
-            poll(lambda: is_ok(host.sync(file, 20)), 30, 0.5)
+            # After a reseed, a file makes a request for each of up to 2,000 skipped generations.
+            poll(lambda: is_ok(host.sync(file, 90)), 20, 0.5)
             c.world.note("caught-up", db=file.db.id, file=file.name, is_done=file.is_sound)
     host.node.kill()
