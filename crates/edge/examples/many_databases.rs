@@ -45,6 +45,7 @@ impl Node {
             match output {
                 Output::Reply(_, it) => reply = Some(it),
                 Output::Job(job) => self.core.finish(job.run()),
+                Output::Read(read) => self.core.finish_read(read.run()),
                 Output::Ship(id, _, shipment) => {
                     let watermarks = shipment.records.iter().map(|it| (it.db, it.lsn)).collect();
                     let receipt =

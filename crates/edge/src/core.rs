@@ -91,7 +91,6 @@ impl Core {
             sending_groups: 0,
             callers: Default::default(),
             loans: None,
-            cold: Default::default(),
             applied_bytes: 0,
             large_bytes: 0,
             upgrade_memory: UpgradeMemory::new(&config),
@@ -186,12 +185,6 @@ impl Core {
 
     /// The [`Now::steady`] by which `tick` and `take_outputs` must be called again.
     pub fn deadline(&self) -> Duration {
-        self.coarse_deadline()
-            .min(self.next_look_for_pages(Duration::ZERO).unwrap_or(Duration::MAX))
-    }
-
-    /// As [`Core::deadline`], for a caller that heeds [`Core::next_look_for_pages`] apart.
-    pub fn coarse_deadline(&self) -> Duration {
         let now = self.env.now.steady;
         let is_throttled = self.groups.values().any(|group| group.is_throttled(now));
         let pace = if is_throttled { now + PACE } else { Duration::MAX };
@@ -341,7 +334,6 @@ impl Core {
 
     pub fn take_outputs(&mut self) -> Vec<Output> {
         self.env.release_held_replies();
-        self.resume_cold_requests();
         if self.env.now.steady >= self.next_upkeep {
             self.next_upkeep = self.env.now.steady + UPKEEP_EVERY;
             self.upkeep();
@@ -364,7 +356,6 @@ impl Core {
         self.env.room.buffered = self.groups.values().map(Group::buffered_bytes).sum();
         self.shrink_caches();
         self.env.start_recalls();
-        self.start_cold_jobs();
         self.groups.values_mut().for_each(|group| group.show(&self.env, &self.local));
         self.take_ready_outputs()
     }

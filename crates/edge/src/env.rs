@@ -5,10 +5,10 @@ use crate::callers::Callers;
 use crate::clock::Clock;
 use crate::core::Core;
 use crate::group::Group;
-use crate::home::{ColdRequests, Loan};
+use crate::home::Loan;
 use crate::replica::GroupKey;
 use crate::upgrade_memory::UpgradeMemory;
-use crate::{Config, PeerMessage};
+use crate::{Config, PeerMessage, Read};
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
@@ -43,6 +43,8 @@ pub enum Output {
     /// For a lake node. Its outcome goes to [`Core::receipt`].
     Ship(ShipmentId, NodeId, Shipment),
     Job(Job),
+    /// Its end goes to [`Core::finish_read`].
+    Read(Read),
     /// The disk failed in a way that can't be trusted again. The node must stop at once.
     Stop(io::Error),
 }
@@ -111,7 +113,6 @@ pub(crate) struct Env {
     pub callers: Callers,
     /// While [`Core::lend`] is gathering them.
     pub loans: Option<Vec<Loan>>,
-    pub cold: ColdRequests,
     /// Bytes of log that are applied, and stay in memory until a checkpoint has written them. What
     /// is held twice counts twice, unless it is in `large_bytes`.
     pub applied_bytes: u64,

@@ -7,7 +7,7 @@ use crate::buffer::Segment;
 use crate::env::{Env, JobKind};
 use crate::group::Group;
 use crate::packs::Source;
-use crate::pages::{FileId, Reach};
+use crate::pages::FileId;
 use crate::replica::Replica;
 use std::collections::BTreeMap;
 use std::{ops::Range, sync::Arc, time::Duration};
@@ -210,8 +210,7 @@ impl Group {
         scrub.running = true;
         let packs = self.replica.pages.packs.clone();
         let check = move |disk: &dyn Disk| {
-            let (folder, mut source) =
-                (packs.folder.clone(), Source::new(Reach::Disk(disk), packs));
+            let (folder, mut source) = (packs.folder.clone(), Source::new(disk, packs));
             let pages: Vec<_> =
                 ranges.iter().map(|it| (it.file, it.damaged(&mut source))).collect();
             let unreadable =

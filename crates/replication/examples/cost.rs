@@ -21,10 +21,6 @@ struct Nowhere;
 
 #[rustfmt::skip]
 impl Disk for Nowhere {
-    fn open_cached(&self, path: &str) -> io::Result<Box<dyn File>> {
-        self.open(path)
-    }
-
     fn open(&self, _: &str) -> io::Result<Box<dyn File>> { Ok(Box::new(Self)) }
     fn create(&self, _: &str) -> io::Result<Box<dyn File>> { Ok(Box::new(Self)) }
     fn remove(&self, _: &str) -> io::Result<()> { Ok(()) }

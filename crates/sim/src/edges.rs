@@ -6,7 +6,7 @@ use crate::world::{Caller, World};
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::{io, sync::Arc, time::Duration};
-use tidewater_edge::{CallId, Core, Job, JobKind, Output, Reply};
+use tidewater_edge::{CallId, Core, Job, JobKind, Output, Read, Reply};
 use tidewater_model::home::GroupCall;
 use tidewater_model::{GroupId, NodeId, Term};
 use tidewater_replication::{Disk, Now, SimDisk};
@@ -31,6 +31,7 @@ pub struct Running {
     free_at: [Duration; 2],
     /// In order, the jobs that wait for a disk that hangs.
     hung: Vec<Job>,
+    hung_reads: Vec<Read>,
 }
 
 impl World {
@@ -54,8 +55,14 @@ impl World {
         match Core::open(config, Arc::new(self.edge(node).disk.clone()), self.edge_time(node)) {
             Ok(core) => {
                 let (callers, free_at, hung) = (BTreeMap::new(), [self.now; 2], Vec::new());
-                self.edge(node).running =
-                    Some(Running { core, callers, wake_at: None, free_at, hung });
+                self.edge(node).running = Some(Running {
+                    core,
+                    callers,
+                    wake_at: None,
+                    free_at,
+                    hung,
+                    hung_reads: Vec::new(),
+                });
                 self.wake_edge(node, self.now);
                 self.keep_renewing_lease(self.process(node));
                 self.keep_measuring_time(self.process(node), Default::default());
@@ -160,6 +167,7 @@ impl World {
                     })
                 }
                 Output::Job(job) => self.start_job(node, job),
+                Output::Read(read) => self.start_read(node, read),
                 Output::Stop(error) => return self.stop_edge(node, &error),
             }
         }
@@ -169,6 +177,28 @@ impl World {
         self.edge(node).disk.set_hung(is_hung);
         let waiting = self.running(node).map(|it| std::mem::take(&mut it.hung));
         waiting.into_iter().flatten().for_each(|job| self.start_job(node, job));
+        let waiting = self.running(node).map(|it| std::mem::take(&mut it.hung_reads));
+        waiting.into_iter().flatten().for_each(|read| self.start_read(node, read));
+    }
+
+    /// Its bytes may reach the core long after they were read, so that checkpoints come in between.
+    fn start_read(&mut self, node: NodeId, read: Read) {
+        let hangs = self.edge(node).disk.oldest_call().is_some();
+        if let Some(running) = self.running(node).filter(|_| hangs) {
+            return running.hung_reads.push(read);
+        }
+        reached("edge: a request waited for a read of the device");
+        let slowest = if self.is_stormy && self.rng.random_bool(0.05) { 14 } else { 4 };
+        let [before, after] =
+            [(); 2].map(|()| Duration::from_micros(50 << self.rng.random_range(0..slowest)));
+        let fails = self.is_stormy && self.rng.random_bool(0.02);
+        let (process, delay) = (self.process(node), self.edge(node).disk_delay);
+        self.after_in(process, before + delay, move |world| {
+            let finished = if fails { read.fail(io::ErrorKind::Other.into()) } else { read.run() };
+            world.after_in(process, after, move |world| {
+                world.with_core(node, |core| core.finish_read(finished));
+            });
+        });
     }
 
     fn start_job(&mut self, node: NodeId, job: Job) {

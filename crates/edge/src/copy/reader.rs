@@ -4,7 +4,7 @@
 use super::{CHECKPOINT, Offer, Piece};
 use crate::buffer::Segment;
 use crate::checkpoint::{self, Checkpoint};
-use crate::packs::{Block, BlockId, Held, Packs, Pin, Reach, Source};
+use crate::packs::{Block, BlockId, Held, Packs, Pin, Source};
 use crate::pages::FileId;
 use bytes::Bytes;
 use std::collections::{BTreeSet, VecDeque};
@@ -99,7 +99,7 @@ impl Reader {
 
     /// Also returns how much room is left.
     fn read_wanted(&mut self, disk: &dyn Disk, mut room: usize) -> io::Result<(Vec<Piece>, usize)> {
-        let mut source = Source::new(Reach::Disk(disk), self.packs.clone());
+        let mut source = Source::new(disk, self.packs.clone());
         let mut pieces = Vec::new();
         while let Some((offer, held)) = self.wanted.pop_front_if(|_| room > 0) {
             let piece = match offer {
@@ -118,7 +118,7 @@ impl Reader {
         if let Some(page) = slots.damaged().next().filter(|_| is_checked) {
             return Err(io::Error::other(format!("page {page} of {} is damaged", id.file.db)));
         }
-        Ok(Piece::Block(Block::new(id, &source.head(id.file, id.number)?, &slots, held)))
+        Ok(Piece::Block(Block::new(id, &source.head(id.file, id.number), &slots, held)))
     }
 
     /// What doesn't fit stays wanted.

@@ -8,7 +8,7 @@ use crate::buffer::{self, Queue, Segment};
 use crate::checkpoint::Checkpoint;
 use crate::files::Failure;
 use crate::packs::{BLOCK_PAGES, Packs, Slot, Source};
-use crate::pages::{Backlog, FileId, Reach, Stored, View};
+use crate::pages::{Backlog, FileId, Stored, View};
 use crate::replica::Replica;
 use crate::scrub::{CheckBatch, PageRange};
 use std::collections::{BTreeMap, BTreeSet};
@@ -100,7 +100,7 @@ impl Salvage {
             let left = |start| PageRange { pages: start..range.pages.end, ..range };
             self.ranges.extend(rest.map(left));
         }
-        let mut source = Source::new(Reach::Disk(disk), self.packs.clone());
+        let mut source = Source::new(disk, self.packs.clone());
         let checked = step.ranges.into_iter().map(|it| (it.clone(), it.damaged(&mut source)));
         self.damaged_pages = checked.filter(|(_, pages)| !pages.is_empty()).collect();
         self.damaged_segment =
@@ -151,7 +151,7 @@ fn old_pages(
 ) -> io::Result<Vec<(u32, Slot)>> {
     let mut view = View::load(packs.clone(), backlog);
     let (head, mut reader) = (view.head, view.reader(disk));
-    let mut source = Source::new(Reach::Disk(disk), packs.clone());
+    let mut source = Source::new(disk, packs.clone());
     let old = |&number: &u32| {
         let sound = (number < head.pages).then(|| reader.fetch(number).ok()).flatten();
         let (revision, page) = match sound {

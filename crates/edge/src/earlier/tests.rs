@@ -1,6 +1,6 @@
 use super::*;
 use crate::buffer::Buffer;
-use crate::packs::{Reach, SLOT_BYTES, Source};
+use crate::packs::{SLOT_BYTES, Source};
 use crate::pages::{Extent, Stored};
 use crate::state::{Database, Hidden, Identity};
 use rand::{SeedableRng, rngs::StdRng};
@@ -59,7 +59,7 @@ fn loose_bytes(disk: &SimDisk) -> u64 {
 fn assert_converted(disk: &SimDisk) {
     let (replica, _) = checkpoint::load(disk, GROUP, 0).unwrap().unwrap();
     assert_eq!((loose_bytes(disk), replica.state.databases.len() as u64), (0, DATABASES));
-    let mut source = Source::new(Reach::Disk(disk), replica.pages.packs.clone());
+    let mut source = Source::new(disk, replica.pages.packs.clone());
     for (db, stored) in replica.state.files() {
         let blocks = (0..PAGES).step_by(64).map(|start| start..PAGES.min(start + 64));
         let read = |numbers| source.slots(stored.file(db), numbers).unwrap().into_bytes();

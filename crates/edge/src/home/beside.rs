@@ -12,7 +12,7 @@ use crate::env::{Job, JobKind};
 use crate::leader::{Basis, Call, Quota, Speculation, Ticket};
 use crate::pages::{Fetched, View};
 use std::time::Duration;
-use tidewater_engine::{Budget, Done, Outcome, Writes};
+use tidewater_engine::{Done, Outcome, Writes};
 use tidewater_model::planted::planted;
 use tidewater_model::{DbId, Lsn, Position};
 use tidewater_replication::Disk;
@@ -30,28 +30,17 @@ pub struct Loan {
     fetched: Fetched,
 }
 
-impl Loan {
-    /// Runs it on a thread that may wait for the disk.
-    pub(super) fn run_with_disk(&mut self, disk: &dyn Disk) {
-        let mut view = self.view.take().expect("a new loan");
-        let mut pages = view.reader(disk);
-        let context = self.setting.context(&mut pages, self.basis.writes.clone(), Budget::Inline);
-        let outcome = self.setting.engine.run(self.call.sql().1, context);
-        self.outcome = pages.fault.is_none().then_some(outcome);
-        self.fetched = view.take_fetched();
-    }
-}
-
 /// What one burst has done so far.
 #[derive(Default)]
 struct Burst {
     quota: Quota,
+    cold: super::cold::ColdRequests,
     written: Vec<DbId>,
 }
 
 impl Burst {
     /// Takes the view from a loan, since one that nobody shares is cheaper to change.
-    fn run(&mut self, disk: &dyn Disk, loan: &mut Loan) {
+    fn run(&mut self, loan: &mut Loan) {
         let (db, mut view) = (loan.call.db(), loan.view.take().expect("a new loan"));
         if !self.quota.has_room(db, Duration::ZERO) {
             return;
@@ -61,12 +50,17 @@ impl Burst {
             loan.basis.writes = Writes::Locked;
         }
         let writes = loan.basis.writes.clone();
-        let (outcome, fault) =
-            loan.setting.run_inline(&mut loan.call, disk, &mut view, writes, &mut self.quota);
+        let (outcome, fault) = loan.setting.run_inline(
+            &mut loan.call,
+            &mut self.cold,
+            &mut view,
+            writes,
+            &mut self.quota,
+        );
         if matches!(outcome, Outcome::Done(Done { commit: Some(_), .. })) {
             self.written.push(db);
         }
-        loan.outcome = (fault.is_none() && loan.call.miss.is_none()).then_some(outcome);
+        loan.outcome = (fault.is_none() && !loan.call.has_missed()).then_some(outcome);
         loan.fetched = view.take_fetched();
     }
 }
@@ -77,12 +71,12 @@ impl Core {
         self.env.loans = Some(Vec::new());
         feed(self);
         let mut loans = self.env.loans.take().filter(|loans| !loans.is_empty())?;
-        let run = move |disk: &dyn Disk| {
+        let run = move |_: &dyn Disk| {
             let views = || loans.iter().flat_map(|loan| &loan.view);
             views().for_each(View::warm_table);
             views().for_each(View::warm_first_pages);
             let mut burst = Burst::default();
-            loans.iter_mut().for_each(|loan| burst.run(disk, loan));
+            loans.iter_mut().for_each(|loan| burst.run(loan));
             loans
         };
         Some(self.env.job(JobKind::Caller, run, Self::settle_all))
@@ -125,7 +119,7 @@ impl Home<'_> {
         if !holds {
             metrics::counter!("tidewater_requests_run_again_total").increment(1);
         }
-        (holds && self.has_pages_for(call, &outcome)).then_some(outcome)
+        holds.then_some(outcome)
     }
 
     fn basis(&self, setting: &Setting, writes: &Writes) -> Basis {

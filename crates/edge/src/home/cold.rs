@@ -1,142 +1,207 @@
 //! Short requests that have to wait for the disk.
 //!
-//! One that misses a page has had no effect, and has set the kernel fetching. So it only waits until
-//! the page has come, and runs again: no thread sleeps or wakes for it. One that keeps missing, or
-//! waits long, goes to a worker as a [`Loan`], which takes no lock and runs there only once.
+//! One that misses a page has had no effect, and knows which bytes of the packs it lacks. Those are
+//! asked for as [`Read`]s, and it runs again with them once they have come. Nothing is polled, and no
+//! thread sleeps for it. One that keeps missing, or whose read fails, takes the way of slow requests,
+//! which also finds out whether the failure is damage.
 
-use super::sql::Setting;
-use super::{Home, Loan, TermKey};
+use super::{Home, TermKey};
 use crate::core::Core;
-use crate::env::JobKind;
-use crate::leader::Call;
-use crate::pages::{Miss, View};
-use std::collections::VecDeque;
+use crate::env::{CallId, JobKind, Output};
+use crate::leader::{Call, LONGEST_WAIT};
+use crate::packs::{Pieces, Span};
+use crate::pages::Reader;
+use crate::read::{FinishedRead, Read};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use std::collections::hash_map::Entry;
 use std::time::Duration;
-use tidewater_engine::{Done, Outcome, Writes};
+use tidewater_model::Code;
 use tidewater_replication::{Disk, Round};
 
-/// Past either of these, a request goes to a worker.
-const MISSES: u8 = 12;
-const PATIENCE: Duration = Duration::from_millis(50);
-/// Nothing says that a page has come, so it is looked for: first after this, and then ever less often.
-const FIRST_LOOK: Duration = Duration::from_micros(100);
-const UNHURRIED_MISSES: u8 = 3;
-/// How many threads wait for the disk at once.
-const THREADS: usize = 32;
-/// Requests share a job, since waking a thread costs as much as a read. The kernel is already
-/// fetching the first page of each.
-const REQUESTS_PER_JOB: usize = 4;
-/// Past this, they take the way of slow requests, where each database has a bounded share.
-const WAITING_REQUESTS: usize = 256;
-/// A write that keeps losing the race with others of its database takes the lock.
-const TRIES: u8 = 2;
+/// Each miss runs a request again from its start, so past this many a thread that waits is cheaper.
+const MISSES: u8 = 40;
+/// Past either of these in one group, requests take the way of slow ones, where each database has a
+/// bounded share.
+const WAITING_REQUESTS: usize = 1024;
+const READS: usize = 2048;
+/// Asking the kernel's cache first saves a second run if it has the page. If not, the read starts
+/// alone, which costs about half as much again. So it is asked while it has this share of the pages.
+const WORTHWHILE_HITS: f32 = 1.0 / 3.0;
+/// Otherwise it is asked once in this many misses, and each answer has this weight.
+const ASK_EVERY: u32 = 32;
+const WEIGHT_OF_AN_ANSWER: f32 = 1.0 / 32.0;
 
+#[derive(Clone, Copy)]
+pub struct ReadId {
+    term: TermKey,
+    pub span: Span,
+}
+
+/// What a call that has missed a page carries from one run to the next.
+#[derive(Default)]
+pub struct Cold {
+    pieces: Pieces,
+    misses: u8,
+    /// How many pages it had read by its last miss.
+    pages_read: u32,
+}
+
+/// One leader's calls that wait for reads.
 #[derive(Default)]
 pub struct ColdRequests {
-    for_pages: Vec<Waiting>,
-    for_workers: VecDeque<Loan>,
-    jobs: usize,
+    waiting: FxHashMap<u64, Waiting>,
+    /// The reads that are out, each with the keys of the calls that share it.
+    reads: FxHashMap<Span, Vec<u64>>,
+    /// The share of its latest answers in which the kernel's cache lacked a page.
+    kernel_misses: f32,
+    misses_since_asking: u32,
 }
 
 struct Waiting {
-    term: TermKey,
     call: Call,
-    miss: Box<Miss>,
+    reads_left: usize,
+    since: Duration,
     /// The leader is confirmed meanwhile, along with the reads that came with this one.
     round: Option<Round>,
-    since: Duration,
-    next_look: Duration,
+}
+
+impl Call {
+    /// Whether its last run stopped at a page that must be read from the device.
+    pub fn has_missed(&self) -> bool {
+        self.cold.as_ref().is_some_and(|cold| !cold.pieces.lacking.is_empty())
+    }
+}
+
+impl ColdRequests {
+    /// Gives a reader what the call's earlier runs have fetched.
+    pub fn equip(&self, call: &mut Call, reader: &mut Reader<'_>) {
+        if let Some(cold) = &mut call.cold {
+            reader.pages_read_before = cold.pages_read;
+            cold.pieces.lacking.clear();
+            *reader.pieces() = std::mem::take(&mut cold.pieces);
+        }
+        reader.pieces().skips_kernel =
+            1.0 - self.kernel_misses < WORTHWHILE_HITS && self.misses_since_asking < ASK_EVERY;
+    }
+
+    /// Leaves in the call what the reader lacked, if that is why the run ended.
+    pub fn note_run(&mut self, call: &mut Call, reader: &mut Reader<'_>) {
+        let mut pieces = std::mem::take(reader.pieces());
+        let has_missed = !pieces.lacking.is_empty() && reader.fault.is_none();
+        for _ in 0..std::mem::take(&mut pieces.kernel_hits) {
+            self.note_answer(0.0);
+        }
+        if !has_missed {
+            return;
+        }
+        match pieces.skips_kernel {
+            true => self.misses_since_asking += 1,
+            false => self.note_answer(1.0),
+        }
+        let cold = call.cold.get_or_insert_default();
+        (cold.pieces, cold.pages_read) = (pieces, reader.pages_read_by_miss);
+    }
+
+    fn note_answer(&mut self, missed: f32) {
+        self.kernel_misses += WEIGHT_OF_AN_ANSWER * (missed - self.kernel_misses);
+        self.misses_since_asking = 0;
+    }
+
+    pub fn waiting_calls(&self) -> impl Iterator<Item = CallId> {
+        self.waiting.values().map(|it| it.call.id)
+    }
 }
 
 impl Home<'_> {
-    /// For a call that has just missed a page, and had no effect.
-    pub(super) fn run_cold(
-        &mut self,
-        mut call: Call,
-        miss: Box<Miss>,
-        setting: Setting,
-        writes: &Writes,
-    ) {
-        if call.sql().1.session.transaction.is_some() {
+    /// For a call that [has missed](Call::has_missed) a page.
+    pub(super) fn run_cold(&mut self, mut call: Call) {
+        let (cold, all) = (call.cold.as_mut().expect("it has missed"), &self.leader.cold);
+        let lacking = std::mem::take(&mut cold.pieces.lacking);
+        if cold.misses == MISSES
+            || all.waiting.len() >= WAITING_REQUESTS
+            || all.reads.len() >= READS
+        {
+            cold.pieces = Pieces::default();
             return self.read_slowly(call);
         }
-        if call.misses < MISSES && self.env.cold.for_pages.len() < WAITING_REQUESTS {
-            return self.await_page(call, miss);
-        }
-        if call.cold_tries == TRIES || self.env.cold.for_workers.len() >= WAITING_REQUESTS {
-            return self.read_slowly(call);
-        }
-        call.cold_tries += 1;
-        let loan = self.loan(call, setting, writes);
-        self.env.cold.for_workers.push_back(loan);
-    }
-
-    fn await_page(&mut self, mut call: Call, miss: Box<Miss>) {
-        (call.misses, call.pages_read) = (call.misses + 1, miss.pages_read);
+        cold.misses += 1;
         let round = if call.confirmed { None } else { self.env.raft.confirm(self.replica.id).ok() };
-        let (term, since) = (self.term_key(), self.env.now.steady);
-        let next_look = since + FIRST_LOOK;
-        self.env.cold.for_pages.push(Waiting { term, call, miss, round, since, next_look });
+        let (key, reads_left, since) = (self.env.next_serial(), lacking.len(), self.env.now.steady);
+        self.leader.cold.waiting.insert(key, Waiting { call, reads_left, since, round });
+        for span in lacking {
+            match self.leader.cold.reads.entry(span) {
+                Entry::Occupied(sharers) => sharers.into_mut().push(key),
+                Entry::Vacant(place) => {
+                    place.insert(vec![key]);
+                    self.start_read(span);
+                }
+            }
+        }
     }
 
-    /// Whether committing needs no disk. Pages may have been evicted while the call was away.
-    pub(super) fn has_pages_for(&self, call: &Call, outcome: &Outcome) -> bool {
-        let Outcome::Done(Done { commit: Some(commit), .. }) = outcome else { return true };
-        let has_all =
-            |view: &View| commit.delta.patches().all(|it| it.fresh || view.has(it.number));
-        call.cold_tries == 0 || self.leader.cache.get(call.db()).is_some_and(has_all)
+    fn start_read(&mut self, span: Span) {
+        let (id, packs) = (ReadId { term: self.term_key(), span }, &self.replica.pages.packs);
+        if let Some(file) = packs.if_open(span.pack) {
+            return self.env.outputs.push(Output::Read(Read { id, file }));
+        }
+        let packs = packs.clone();
+        let open = move |disk: &dyn Disk| match packs.open(disk, span.pack) {
+            Ok(file) => Read { id, file }.run(),
+            Err(error) => FinishedRead { id, bytes: Err(error) },
+        };
+        self.env.spawn(JobKind::Any, open, Core::finish_read);
+    }
+
+    fn resume_cold(&mut self, key: u64, span: Span, bytes: Option<Bytes>) {
+        let Entry::Occupied(mut entry) = self.leader.cold.waiting.entry(key) else { return };
+        let Some(bytes) = bytes else {
+            let Waiting { call, .. } = entry.remove();
+            return self.dispatch_after_failed_read(call);
+        };
+        let waiting = entry.get_mut();
+        waiting.call.cold.as_mut().expect("it has missed").pieces.add(span, bytes);
+        waiting.reads_left -= 1;
+        if waiting.reads_left == 0 {
+            let Waiting { mut call, round, .. } = entry.remove();
+            call.confirmed |=
+                round.is_some_and(|it| it <= self.env.raft.confirmed(self.replica.id));
+            self.dispatch(call);
+        }
+    }
+
+    /// The database may have left meanwhile, so the call is checked anew. If it misses again, it goes slowly.
+    fn dispatch_after_failed_read(&mut self, mut call: Call) {
+        call.cold.as_mut().expect("it has missed").misses = MISSES;
+        self.dispatch(call);
+    }
+
+    /// Refuses the calls whose reads hang.
+    pub(super) fn tend_cold_requests(&mut self) {
+        let is_late = |_: &u64, it: &mut Waiting| self.env.since(it.since) > LONGEST_WAIT;
+        let late = Vec::from_iter(self.leader.cold.waiting.extract_if(is_late));
+        for (_, Waiting { call, .. }) in late {
+            let message = "the home's disk has not answered in time: try again";
+            self.refuse(call.id, Code::Unavailable.error(message));
+        }
     }
 }
 
 impl Core {
-    /// When to look for the pages that requests wait for. It is sooner than most timers can ring.
-    /// A request's first misses may wait for `gathering`, so that one look finds several pages.
-    pub fn next_look_for_pages(&self, gathering: Duration) -> Option<Duration> {
-        let due = |it: &Waiting| match it.call.misses {
-            ..=UNHURRIED_MISSES => it.next_look.max(self.env.now.steady + gathering),
-            _ => it.next_look,
-        };
-        self.env.cold.for_pages.iter().map(due).min()
-    }
-
-    /// Runs the requests whose pages have come. [`Core::take_outputs`] does so too.
-    pub fn resume_cold_requests(&mut self) {
-        let (now, disk) = (self.env.now.steady, &*self.env.disk);
-        let may_go_on = |it: &mut Waiting| {
-            if now < it.next_look {
-                return false;
-            }
-            let (waited, has_come) = (now - it.since, it.miss.has_come(disk));
-            it.next_look = now + FIRST_LOOK.max(waited / 4);
-            if !has_come && waited >= PATIENCE {
-                it.call.misses = MISSES;
-            }
-            has_come || waited >= PATIENCE
-        };
-        let ready: Vec<_> = self.env.cold.for_pages.extract_if(.., may_go_on).collect();
-        for Waiting { term, mut call, round, .. } in ready {
-            if let Some(mut home) = self.home_in(term, Some(call.id)) {
-                let confirmed = home.env.raft.confirmed(home.replica.id);
-                call.confirmed |= round.is_some_and(|round| round <= confirmed);
-                home.dispatch(call);
-            }
+    /// Takes the end of an [`Output::Read`], and runs the requests that waited only for that.
+    pub fn finish_read(&mut self, FinishedRead { id, bytes }: FinishedRead) {
+        let Some(mut home) = self.home_in(id.term, None) else { return };
+        let (sharers, bytes) = (home.leader.cold.reads.remove(&id.span), bytes.ok());
+        for key in sharers.into_iter().flatten() {
+            home.resume_cold(key, id.span, bytes.clone());
         }
     }
+}
 
-    pub(crate) fn start_cold_jobs(&mut self) {
-        while self.env.cold.jobs < THREADS && !self.env.cold.for_workers.is_empty() {
-            let count = self.env.cold.for_workers.len().min(REQUESTS_PER_JOB);
-            let mut loans: Vec<_> = self.env.cold.for_workers.drain(..count).collect();
-            let run = move |disk: &dyn Disk| {
-                metrics::counter!("tidewater_cold_requests_total").increment(count as u64);
-                loans.iter_mut().for_each(|loan| loan.run_with_disk(disk));
-                loans
-            };
-            self.env.cold.jobs += 1;
-            self.env.spawn(JobKind::Any, run, |core, loans| {
-                core.env.cold.jobs -= 1;
-                core.settle_all(loans);
-            });
-        }
+#[cfg(test)]
+impl ReadId {
+    pub fn for_test(span: Span) -> Self {
+        let group = crate::replica::Replica::empty(tidewater_model::GroupId(2), 1).key();
+        Self { term: TermKey { group, term: Default::default() }, span }
     }
 }

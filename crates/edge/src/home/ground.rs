@@ -22,10 +22,10 @@ impl Ground {
         }
     }
 
-    pub fn inline_reader<'a>(&'a mut self, disk: &'a dyn Disk) -> Reader<'a> {
+    pub fn inline_reader(&mut self) -> Reader<'_> {
         match self {
-            Self::Newest(view) => view.inline_reader(disk),
-            Self::Snapshot(view) => view.inline_reader(disk),
+            Self::Newest(view) => view.inline_reader(),
+            Self::Snapshot(view) => view.inline_reader(),
         }
     }
 

@@ -36,7 +36,7 @@ mod warm_up;
 mod warming;
 
 pub use beside::Loan;
-pub use cold::ColdRequests;
+pub use cold::{Cold, ReadId};
 pub use log::Waiter;
 pub use orphans::Orphans;
 
@@ -68,6 +68,7 @@ pub struct Leader {
     pub apps: ProposedApps,
     pub locks: Locks,
     parked: Parked,
+    cold: cold::ColdRequests,
     quota: Quota,
     deferred: Deferred,
     turns: Turns<log::Then<turns::Given>>,
@@ -100,6 +101,7 @@ impl Leader {
             apps: ProposedApps::new(replica.id, replica.state.versions.apps.clone()),
             locks: Locks::new(env.now.steady),
             parked: Parked::default(),
+            cold: Default::default(),
             quota: Quota::default(),
             deferred: Deferred::default(),
             turns: Turns::new(),
@@ -159,6 +161,7 @@ impl Leader {
             }
         }
         calls.extend(self.parked.waiting_calls());
+        calls.extend(self.cold.waiting_calls());
         calls.extend(self.staging.waiting_calls());
         calls.extend(self.turns.waiting_calls());
         calls.extend(self.locks.waiting_calls());
@@ -289,6 +292,7 @@ impl Home<'_> {
         self.give_turns();
         self.retry_parked();
         self.tend_warming();
+        self.tend_cold_requests();
         self.leader.deadlines.upkeep(self.env.now.steady);
         self.leader.comparisons.upkeep(self.env.now.steady);
         self.leader.watches.forget_unused(self.env.now.steady);

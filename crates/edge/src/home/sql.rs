@@ -3,6 +3,7 @@
 //! A request first runs on the core's own thread, with a small budget, and most end there. One that
 //! exceeds it has had no effect, and goes to [`slow`](super::slow).
 
+use super::cold::ColdRequests;
 use super::commit;
 use super::ran::{Ran, sql_reply};
 use super::{Home, Waiter};
@@ -19,7 +20,6 @@ use tidewater_model::home::Refusal;
 use tidewater_model::planted::planted;
 use tidewater_model::sql::SqlRequest;
 use tidewater_model::{DbId, Error, Position, Timestamp};
-use tidewater_replication::Disk;
 
 /// Past these, the log or the checkpoints are not keeping up, and writes are shed.
 const UNCOMMITTED_BYTES: u64 = 32 << 20;
@@ -61,17 +61,17 @@ impl Setting {
     pub fn run_inline(
         &self,
         call: &mut Call,
-        disk: &dyn Disk,
+        cold: &mut ColdRequests,
         view: &mut View,
         writes: Writes,
         quota: &mut Quota,
     ) -> (Outcome, Option<Fault>) {
-        let (steps, mut pages) = (Cell::new(0), view.inline_reader(disk));
-        pages.pages_read_before = call.pages_read;
+        let (steps, mut pages) = (Cell::new(0), view.inline_reader());
+        cold.equip(call, &mut pages);
         let context = self.context(&mut pages, writes, Budget::Inline);
         let outcome = self.engine.run(call.sql().1, Context { steps: Some(&steps), ..context });
         quota.spend(self.db, steps.get());
-        call.miss = pages.miss.filter(|_| pages.fault.is_none());
+        cold.note_run(call, &mut pages);
         (outcome, pages.fault)
     }
 }
@@ -137,7 +137,7 @@ impl Home<'_> {
             return self.await_preview(call);
         }
         let (db, request) = call.sql();
-        if call.speculation.is_none() && call.miss.is_none() && call.misses == 0 {
+        if call.speculation.is_none() && call.cold.is_none() {
             self.leader.locks.count_request(&self.replica.state, db);
         }
         if let Some(error) = self.awaited_upgrade(db, request.version) {
@@ -181,18 +181,18 @@ impl Home<'_> {
         let (locked, overloaded) = (self.lock(db).is_held(), self.is_overloaded());
         let writes = if locked || overloaded { Writes::Locked } else { self.writes(db, weight) };
         let setting = self.setting(db);
-        if let Some(miss) = call.miss.take() {
-            return self.run_cold(call, miss, setting, &writes);
-        }
-        if self.env.loans.is_some() && call.sql().1.session.transaction.is_none() {
+        if self.env.loans.is_some()
+            && call.cold.is_none()
+            && call.sql().1.session.transaction.is_none()
+        {
             return self.lend(call, setting, &writes);
         }
         let ran = match self.speculated(&mut call, &setting, &writes) {
             Some(outcome) => (outcome, None),
             None => self.run_here(&mut call, &setting, writes.clone()),
         };
-        if let Some(miss) = call.miss.take() {
-            return self.run_cold(call, miss, setting, &writes);
+        if call.has_missed() {
+            return self.run_cold(call);
         }
         match ran {
             (_, Some(fault)) => self.wait_for_repair(db, call, &fault),
@@ -227,8 +227,8 @@ impl Home<'_> {
         setting: &Setting,
         writes: Writes,
     ) -> (Outcome, Option<Fault>) {
-        let (db, disk, quota) = (call.db(), &*self.env.disk, &mut self.leader.quota);
-        let run = |view: &mut View| setting.run_inline(call, disk, view, writes, quota);
+        let (db, cold, quota) = (call.db(), &mut self.leader.cold, &mut self.leader.quota);
+        let run = |view: &mut View| setting.run_inline(call, cold, view, writes, quota);
         self.leader.cache.with(db, run).expect("it has just been loaded")
     }
 

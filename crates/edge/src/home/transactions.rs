@@ -166,7 +166,7 @@ impl Home<'_> {
         };
         let (db, request) = call.sql();
         let (setting, place) = (self.setting(db), self.next_place(db, false));
-        let mut pages = basis.ground.inline_reader(&*self.env.disk);
+        let mut pages = basis.ground.inline_reader();
         let context = setting.context(&mut pages, basis.writes.clone(), Budget::Inline);
         let steps = Cell::new(0);
         let context = Context { steps: Some(&steps), ..context };

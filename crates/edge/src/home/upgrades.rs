@@ -139,9 +139,9 @@ impl Home<'_> {
             return self.wait_for_repair(db, call, &fault);
         }
         let allowance = self.allowance_of(db);
-        let (setting, disk) = (self.setting(db), &*self.env.disk);
+        let setting = self.setting(db);
         let run = |view: &mut View| {
-            let mut pages = view.inline_reader(disk);
+            let mut pages = view.inline_reader();
             let context = setting.context(&mut pages, Writes::Allowed, Budget::Inline);
             setting.engine.upgrade_by_shortcut(context, to, &allowance)
         };

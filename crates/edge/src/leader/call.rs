@@ -3,7 +3,7 @@
 use super::log::Ticket;
 use super::previews::WantedPreview;
 use crate::env::CallId;
-use crate::pages::Miss;
+use crate::home::Cold;
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -30,13 +30,8 @@ pub struct Call {
     pub writes_slowly: bool,
     /// Whether a slow read of it has lost its pages, so that the next must pin them.
     pub pins_pages: bool,
-    /// The page that it has just missed beside the core.
-    pub miss: Option<Box<Miss>>,
-    /// How often it has waited for a page, and how many it had read by the last.
-    pub misses: u8,
-    pub pages_read: u32,
-    /// How often it has run on another thread only to wait for the disk.
-    pub cold_tries: u8,
+    /// Set once it has missed a page.
+    pub cold: Option<Box<Cold>>,
     /// When it first ran on another thread. Its time limit counts from then, however often it runs.
     pub began_slowly: Option<Duration>,
     /// How it ended when it ran beside the core.
@@ -56,10 +51,7 @@ impl Call {
             confirmed,
             writes_slowly: false,
             pins_pages: false,
-            miss: None,
-            misses: 0,
-            pages_read: 0,
-            cold_tries: 0,
+            cold: None,
             began_slowly: None,
             speculation: None,
             preview: None,

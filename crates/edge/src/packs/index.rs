@@ -1,9 +1,11 @@
 //! Where each block is. It takes 96 bytes of memory for a block of 64 KiB.
 
 use super::image::Sizes;
+use super::{BLOCK_PAGES, Span};
 use crate::pages::FileId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// No pack has this id.
 pub const NO_PACK: u32 = 0;
@@ -56,7 +58,7 @@ impl Head {
     }
 
     /// The numbers of its pages, if it is this block's.
-    pub fn numbers(&self, block: u32) -> std::ops::Range<u32> {
+    pub fn numbers(&self, block: u32) -> Range<u32> {
         super::pages_of(block, self.pages)
     }
 
@@ -74,6 +76,22 @@ impl Head {
         } else {
             (*self, 0)
         }
+    }
+
+    /// Those of some pages of its block that the image has, counted from the block's start.
+    pub(super) fn in_image(&self, numbers: Range<u32>) -> Range<u32> {
+        let (first, pages) = (numbers.start % BLOCK_PAGES, u32::from(self.image_pages));
+        first.min(pages)..(first + numbers.len() as u32).min(pages)
+    }
+
+    pub(super) fn image_span(&self, pages: Range<u32>) -> Span {
+        let [start, end] = [pages.start, pages.end].map(|it| self.sizes.of_first(it) as u32);
+        Span { pack: self.image.pack, offset: self.image.offset + start, bytes: end - start }
+    }
+
+    pub(super) fn first_link(&self) -> Option<Span> {
+        let Split { first_offset: offset, first_bytes: bytes, .. } = self.split;
+        (self.links > 0 && bytes > 0).then_some(Span { pack: self.first_link_pack, offset, bytes })
     }
 
     pub fn image_bytes(&self) -> u64 {

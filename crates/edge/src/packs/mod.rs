@@ -14,6 +14,8 @@ mod edits;
 mod flush;
 mod image;
 mod index;
+mod open_packs;
+mod pieces;
 mod pin;
 mod read_ahead;
 mod slots;
@@ -27,16 +29,18 @@ pub use cleaning::Allowance;
 pub use edits::{Edit, Edits};
 pub use flush::Flush;
 pub use index::{Head, Index, NO_PACK, Place};
+pub use pieces::{Pieces, Span};
 pub use pin::Pin;
 pub use slots::{SLOT_BYTES, Slot, Slots, checksum};
-pub use source::{Reach, Source};
+pub use source::Source;
 pub use writer::{Pack, Writer};
 
 use crate::pages::FileId;
 use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
 use std::sync::{Arc, Weak};
 use std::{io, ops::Range};
-use tidewater_replication::Disk;
+use tidewater_replication::{Disk, File};
 
 pub const BLOCK_PAGES: u32 = u64::BITS;
 
@@ -44,13 +48,15 @@ pub struct Packs {
     pub folder: Arc<str>,
     index: RwLock<Index>,
     state: Mutex<writer::WriterState>,
+    /// Those that the disk keeps open for requests.
+    open: RwLock<FxHashMap<u32, Weak<dyn File>>>,
 }
 
 impl Packs {
     /// `seed` names new packs, and must differ from one run of the node to the next.
     pub fn new(folder: Arc<str>, index: Index, packs: Vec<Pack>, seed: u64) -> Arc<Self> {
         let state = writer::WriterState::new(packs, &index, seed).into();
-        Arc::new(Self { folder, index: index.compacted().into(), state })
+        Arc::new(Self { folder, index: index.compacted().into(), state, open: RwLock::default() })
     }
 
     pub fn empty(folder: Arc<str>, seed: u64) -> Arc<Self> {
@@ -67,6 +73,20 @@ impl Packs {
         Ok(Self::new(folder, index.clone(), packs.collect(), seed))
     }
 
+    /// A pack's file, for scattered reads. It may block.
+    pub fn open(&self, disk: &dyn Disk, pack: u32) -> io::Result<Arc<dyn File>> {
+        if let Some(file) = self.if_open(pack) {
+            return Ok(file);
+        }
+        let file = disk.open_scattered(&path(&self.folder, pack))?;
+        self.open.write().insert(pack, Arc::downgrade(&file));
+        Ok(file)
+    }
+
+    pub fn if_open(&self, pack: u32) -> Option<Arc<dyn File>> {
+        self.open.read().get(&pack)?.upgrade()
+    }
+
     /// The first block at or after this one.
     pub fn block_from(&self, file: FileId, number: u32) -> Option<(FileId, u32, Head)> {
         self.index.read().blocks_from(file, number).next()
@@ -78,6 +98,7 @@ impl Packs {
         let pins: Vec<_> = state.pins.iter().filter_map(Weak::upgrade).collect();
         let is_needed = |id| state.has(id) || pins.iter().any(|pin| pin.keeps(id));
         let is_used = |name: &str| u32::from_str_radix(name, 16).is_ok_and(is_needed);
+        self.open.write().retain(|id, _| is_needed(*id));
         crate::files::remove_others(disk, &packs_folder(&self.folder), is_used)
     }
 }

@@ -2,24 +2,22 @@
 
 use super::common::ANY_DATABASE;
 use super::index::{Head, Place};
-use super::read_ahead::ReadAhead;
+use super::open_packs::OpenPacks;
 use super::slots::{Slots, retie};
-use super::{BLOCK_PAGES, Packs, Pin, bit, image};
+use super::{BLOCK_PAGES, Packs, Pieces, Pin, Span, bit, image};
 use crate::pages::FileId;
-use std::collections::VecDeque;
+use std::borrow::Cow;
 use std::{io, ops::Range, sync::Arc};
-use tidewater_replication::disk::{Disk, File, damage};
+use tidewater_replication::Disk;
 
-const OPEN_FILES: usize = 32;
 /// A link is the place and size of the one before, its edits, and a checksum.
 const LINK_HEADER_BYTES: usize = 12;
 
-/// A disk, and whether the calling thread may wait for it.
-#[derive(Clone, Copy)]
-pub enum Reach<'a> {
-    Disk(&'a dyn Disk),
-    /// Only what the kernel has in memory. The rest fails with `WouldBlock`.
-    Cached(&'a dyn Disk),
+/// Where the bytes come from.
+enum Supply<'a> {
+    Disk(OpenPacks<'a>),
+    /// For a thread that may not wait. What it lacks fails with `WouldBlock`.
+    AtHand(Pieces),
 }
 
 /// A block's edits since its image.
@@ -31,24 +29,11 @@ pub(super) struct Chain {
     pub rest: (Place, u32),
 }
 
-struct OpenPack {
-    id: u32,
-    /// `None` if it is lost.
-    file: Option<Box<dyn File>>,
-    ahead: ReadAhead,
-}
-
-/// Keeps the files open that it has used lately.
 pub struct Source<'a> {
-    reach: Reach<'a>,
+    supply: Supply<'a>,
     packs: Arc<Packs>,
-    open: VecDeque<OpenPack>,
-    /// Whether it reads for requests, which may use files that the disk has kept open.
-    is_scattered: bool,
-    reads_ahead: bool,
     /// The last that was read, by its last link and its length.
     chain: Option<((Place, u8), Chain)>,
-    has_missed_a_file: bool,
     /// Where the blocks are, if only its file is read.
     pin: Option<Arc<Pin>>,
 }
@@ -70,33 +55,34 @@ pub(super) fn encode_link(file: FileId, block: u32, head: &Head, edits: &[u8], o
 }
 
 impl<'a> Source<'a> {
-    pub fn new(reach: Reach<'a>, packs: Arc<Packs>) -> Self {
-        Self {
-            reach,
-            packs,
-            open: VecDeque::new(),
-            is_scattered: false,
-            reads_ahead: true,
-            chain: None,
-            has_missed_a_file: false,
-            pin: None,
-        }
+    pub fn new(disk: &'a dyn Disk, packs: Arc<Packs>) -> Self {
+        Self { supply: Supply::Disk(OpenPacks::new(disk, false)), packs, chain: None, pin: None }
     }
 
     /// One that reads only what it is asked for, until that is a run.
-    pub fn scattered(reach: Reach<'a>, packs: Arc<Packs>, pin: Option<Arc<Pin>>) -> Self {
-        Self { pin, is_scattered: true, reads_ahead: false, ..Self::new(reach, packs) }
+    pub fn scattered(disk: &'a dyn Disk, packs: Arc<Packs>, pin: Option<Arc<Pin>>) -> Self {
+        Self { supply: Supply::Disk(OpenPacks::new(disk, true)), packs, chain: None, pin }
     }
 
-    pub fn head(&self, file: FileId, block: u32) -> io::Result<Head> {
-        if let Some(pin) = &self.pin {
-            return Ok(pin.head(block));
+    /// One that never waits for the disk.
+    pub fn at_hand(packs: Arc<Packs>) -> Self {
+        Self { supply: Supply::AtHand(Pieces::default()), packs, chain: None, pin: None }
+    }
+
+    /// `None` if it may wait for the disk.
+    pub fn pieces(&mut self) -> Option<&mut Pieces> {
+        match &mut self.supply {
+            Supply::Disk(_) => None,
+            Supply::AtHand(pieces) => Some(pieces),
         }
-        let index = match self.reach {
-            Reach::Disk(_) => self.packs.index.read(),
-            Reach::Cached(_) => self.packs.index.try_read().ok_or(io::ErrorKind::WouldBlock)?,
-        };
-        Ok(index.get(file, block))
+    }
+
+    /// Nobody holds the index's lock for writing over a call to the disk.
+    pub fn head(&self, file: FileId, block: u32) -> Head {
+        match &self.pin {
+            Some(pin) => pin.head(block),
+            None => self.packs.index.read().get(file, block),
+        }
     }
 
     /// Some pages of one block.
@@ -105,17 +91,24 @@ impl<'a> Source<'a> {
         self.newest(file, numbers, wanted)
     }
 
-    /// A page, with those of the run around it that come at no further cost.
+    /// A page, for a reader that is likely to want the run around it next. It may come with more of that.
     pub fn run_with(&mut self, file: FileId, number: u32, run: Range<u32>) -> io::Result<Slots> {
-        self.reads_ahead |= run.len() > 1 && matches!(self.reach, Reach::Disk(_));
-        self.newest(file, run, bit(number))
+        if let Supply::Disk(open) = &mut self.supply {
+            open.reads_ahead |= run.len() > 1;
+            return self.newest(file, run, bit(number));
+        }
+        let head = self.head(file, number / BLOCK_PAGES);
+        if let Some(pieces) = self.pieces() {
+            pieces.run = head.image_span(head.in_image(run));
+        }
+        self.read(file, &head, number..number + 1, bit(number))
     }
 
     /// The damaged pages among these, of any number of blocks.
     pub fn damaged(&mut self, file: FileId, numbers: Range<u32>) -> io::Result<Vec<u32>> {
         let mut damaged = Vec::new();
         for block in numbers.start / BLOCK_PAGES..numbers.end.div_ceil(BLOCK_PAGES) {
-            let held = self.head(file, block)?.numbers(block);
+            let held = self.head(file, block).numbers(block);
             let checked = held.start.max(numbers.start)..held.end.min(numbers.end);
             if !checked.is_empty() {
                 damaged.extend(self.slots(file, checked)?.damaged());
@@ -128,9 +121,10 @@ impl<'a> Source<'a> {
     fn newest(&mut self, file: FileId, numbers: Range<u32>, wanted: u64) -> io::Result<Slots> {
         let block = numbers.start / BLOCK_PAGES;
         loop {
-            let head = self.head(file, block)?;
+            let head = self.head(file, block);
             let slots = self.read(file, &head, numbers.clone(), wanted)?;
-            if !self.has_missed_a_file || self.head(file, block)? == head {
+            let is_lost = matches!(&self.supply, Supply::Disk(open) if open.has_missed_a_file);
+            if !is_lost || self.head(file, block) == head {
                 return Ok(slots);
             }
         }
@@ -144,18 +138,26 @@ impl<'a> Source<'a> {
         numbers: Range<u32>,
         wanted: u64,
     ) -> io::Result<Slots> {
-        let (block, first) = (numbers.start / BLOCK_PAGES, numbers.start % BLOCK_PAGES);
-        let in_image = u32::from(head.image_pages).saturating_sub(first).min(numbers.len() as u32);
-        let (mut slots, (head, lacking)) =
-            (Slots::new(file.db, numbers.clone()), &head.cut_to(wanted));
-        if in_image > 0 {
-            let stored = self.stored(head, first..first + in_image);
-            if stored.is_err() && head.links > 0 {
-                // A thread that may not wait has the kernel fetch both at once.
-                self.chain(file, block, head)?;
-            }
-            image::unpack(head.sizes, first, &stored?, slots.bytes_mut());
+        let (block, in_image) = (numbers.start / BLOCK_PAGES, head.in_image(numbers.clone()));
+        let first_link = head.first_link();
+        let (head, lacking) = &head.cut_to(wanted);
+        let mut slots = Slots::new(file.db, numbers.clone());
+        let mut unpacked = Ok(());
+        if !in_image.is_empty() {
+            let unpack = |stored: Cow<'_, [u8]>| {
+                image::unpack(head.sizes, in_image.start, &stored, slots.bytes_mut())
+            };
+            unpacked = self.bytes(head.image_span(in_image.clone())).map(unpack);
         }
+        // All that a page lacks is asked for at once, as far as the head says where it lies.
+        if let (Supply::AtHand(pieces), 1..) = (&mut self.supply, head.links) {
+            let last_link = Span::new(head.last_link, head.last_link_bytes);
+            let first_link = first_link.filter(|_| head.split.edited_first & wanted != 0);
+            for link in first_link.into_iter().chain([last_link]) {
+                _ = pieces.get(&self.packs, link);
+            }
+        }
+        unpacked?;
         if head.is_common {
             retie(slots.bytes_mut(), numbers.start, ANY_DATABASE, file.db);
         }
@@ -188,8 +190,7 @@ impl<'a> Source<'a> {
         let (mut place, mut size) = (head.last_link, head.last_link_bytes);
         let mut links = Vec::new();
         while links.len() < head.links.into() {
-            let mut link = vec![0; size as usize];
-            self.read_at(place.pack, &mut link, place.offset.into())?;
+            let mut link = self.bytes(Span::new(place, size))?.into_owned();
             let check = link.split_off(link.len() - 4);
             if check != link_check(file, block, &link) {
                 break;
@@ -208,43 +209,13 @@ impl<'a> Source<'a> {
 
     /// Some pages of a block's image, as they are stored.
     pub(super) fn stored(&mut self, head: &Head, pages: Range<u32>) -> io::Result<Vec<u8>> {
-        let [start, end] = [pages.start, pages.end].map(|count| head.sizes.of_first(count));
-        let mut bytes = vec![0; end - start];
-        self.read_at(head.image.pack, &mut bytes, u64::from(head.image.offset) + start as u64)?;
-        Ok(bytes)
+        self.bytes(head.image_span(pages)).map(Cow::into_owned)
     }
 
-    /// Leaves `bytes` as they are if the file is lost.
-    fn read_at(&mut self, pack: u32, bytes: &mut [u8], at: u64) -> io::Result<()> {
-        let known = match self.open.iter().position(|open| open.id == pack) {
-            Some(known) => known,
-            None => {
-                let opened = self.open_file(pack)?;
-                self.has_missed_a_file |= opened.is_none();
-                self.open.truncate(OPEN_FILES - 1);
-                self.open.push_front(OpenPack {
-                    id: pack,
-                    file: opened,
-                    ahead: ReadAhead::default(),
-                });
-                0
-            }
-        };
-        let OpenPack { file: Some(file), ahead, .. } = &mut self.open[known] else { return Ok(()) };
-        if self.reads_ahead
-            && let Some(range) = ahead.after(at..at + bytes.len() as u64)
-        {
-            file.prefetch(range);
+    fn bytes(&mut self, span: Span) -> io::Result<Cow<'_, [u8]>> {
+        match &mut self.supply {
+            Supply::Disk(open) => open.read(&self.packs, span).map(Cow::Owned),
+            Supply::AtHand(pieces) => pieces.get(&self.packs, span).map(Cow::Borrowed),
         }
-        damage::read_around(&**file, bytes, at).map(drop)
-    }
-
-    fn open_file(&self, pack: u32) -> io::Result<Option<Box<dyn File>>> {
-        let path = super::path(&self.packs.folder, pack);
-        damage::unless_lost(match self.reach {
-            Reach::Disk(disk) if self.is_scattered => disk.open_scattered(&path),
-            Reach::Disk(disk) => disk.open(&path).inspect(|file| file.stop_reading_ahead()),
-            Reach::Cached(disk) => disk.open_cached(&path),
-        })
     }
 }

@@ -1,6 +1,6 @@
 //! Packs against pages in memory, starting from a file that 0.2.0 left in mid-checkpoint.
 
-use super::{Allowance, Flush, Packs, Reach, Slots, Source, checksum};
+use super::{Allowance, Flush, Packs, Slots, Source, checksum};
 use crate::earlier::loose;
 use crate::pages::{Cache, Extent, Fault, PageChange, PageStore, Stored, View};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -162,7 +162,7 @@ fn an_outdated_loose_file_is_all_damaged() {
     let outdated = model.loose_file();
     model.change();
     let (stored, store) = (model.stored(), loose_store(&disk, model.stored(), &outdated));
-    let mut source = Source::new(Reach::Disk(&disk), store.packs);
+    let mut source = Source::new(&disk, store.packs);
     let damaged = source.damaged(stored.file(DB), 0..stored.extent.pages).unwrap();
     assert_eq!(damaged.len() as u32, stored.extent.pages);
 }
@@ -179,8 +179,7 @@ fn a_damaged_link_never_shows_an_older_page_and_spares_those_that_it_does_not_ed
     let head = store.packs.index.read().get(file, 0);
     assert!(head.links > 1);
     disk.open(&super::path("here", head.first_link_pack)).unwrap().write_at(b"bad", 24).unwrap();
-    let damaged =
-        Source::new(Reach::Disk(&disk), store.packs.clone()).damaged(file, 0..count).unwrap();
+    let damaged = Source::new(&disk, store.packs.clone()).damaged(file, 0..count).unwrap();
     assert!(!damaged.is_empty() && damaged.iter().all(|it| head.edited & super::bit(*it) != 0));
     let mut view = View::load(store.packs.clone(), &store.backlog(DB, &stored));
     for (number, page) in (0..).zip(&model.pages.0) {

@@ -4,7 +4,7 @@ use super::common::{ANY_DATABASE, CommonImages, Shape};
 use super::index::Split;
 use super::index::{Head, Index, NO_PACK, Place};
 use super::slots::{SLOT_BYTES, Slot, retie};
-use super::source::{self, Reach, Source};
+use super::source::{self, Source};
 use super::{BLOCK_PAGES, Packs, Pin, image};
 use crate::files::Failure;
 use crate::pages::FileId;
@@ -134,7 +134,7 @@ pub struct Writer<'a> {
 
 impl Packs {
     pub fn writer<'a>(self: &'a Arc<Self>, disk: &'a dyn Disk, pack_bytes: u64) -> Writer<'a> {
-        let source = Source::new(Reach::Disk(disk), self.clone());
+        let source = Source::new(disk, self.clone());
         let (buffers, heads, seen) = Default::default();
         Writer {
             disk,

@@ -80,8 +80,8 @@ impl Lasting {
     }
 
     /// As [`View::inline_reader`].
-    pub fn inline_reader<'a>(&'a mut self, disk: &'a dyn Disk) -> Reader<'a> {
-        self.view.inline_reader(disk).with_replaced(&self.replaced)
+    pub fn inline_reader(&mut self) -> Reader<'_> {
+        self.view.inline_reader().with_replaced(&self.replaced)
     }
 
     /// As [`View::fetched`].

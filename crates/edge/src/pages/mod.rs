@@ -23,7 +23,7 @@ mod store;
 mod table;
 mod view;
 
-pub use crate::packs::{Reach, checksum};
+pub use crate::packs::checksum;
 pub use backlog::Backlog;
 pub use cache::{Cache, Step};
 pub use change::{PageChange, WholePages};
@@ -31,7 +31,7 @@ pub use eviction::Eviction;
 pub use hints::{Hint, Hints};
 pub use lasting::Lasting;
 pub use overlay::Overlay;
-pub use reader::{Fault, Miss, Reader};
+pub use reader::{Fault, Reader};
 pub use store::{Backlogs, PageStore};
 pub use view::{Fetched, View};
 

@@ -1,12 +1,12 @@
 //! Reads a view's pages. A miss fetches one page from the packs, or the run that its
 //! [pattern](super::pattern) asks for.
 
+use super::View;
 use super::kept::Kept;
 use super::lasting::Replaced;
 use super::pattern::Pattern;
-use super::{FileId, View};
-use crate::packs::{Packs, Pin, Reach, Slot, Slots, Source};
-use std::{io, ops::Range, sync::Arc};
+use crate::packs::{Pieces, Pin, Slot, Slots, Source};
+use std::{io, sync::Arc};
 use tidewater_engine::{PAGE_BYTES, Page, PageFault, Pages};
 use tidewater_replication::Disk;
 
@@ -37,60 +37,41 @@ impl From<io::Error> for Fault {
     }
 }
 
-/// A fetch that a thread could not wait for, and that the kernel goes on with.
-pub struct Miss {
-    packs: Arc<Packs>,
-    file: FileId,
-    number: u32,
-    run: Range<u32>,
-    /// How many pages the reader had been asked for.
-    pub pages_read: u32,
-}
-
-impl Miss {
-    /// Whether the fetch would now end at once, well or badly. If not, its next part is under way.
-    pub fn has_come(&self, disk: &dyn Disk) -> bool {
-        let mut source = Source::scattered(Reach::Cached(disk), self.packs.clone(), None);
-        let fetched = source.run_with(self.file, self.number, self.run.clone());
-        !fetched.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
-    }
-}
-
 /// Reads a [`View`], keeping its packs open meanwhile.
 pub struct Reader<'a> {
     view: &'a mut View,
     /// For a snapshot that lasts.
     replaced: Option<&'a Replaced>,
-    reach: Reach<'a>,
-    source: Option<Source<'a>>,
+    source: Source<'a>,
     /// The pages that were read last.
     run: Option<Slots>,
-    pin: Option<Arc<Pin>>,
     pattern: Pattern,
     pages_read: u32,
     /// How far an earlier run of the same request came. Reading those pages again is no further use.
     pub pages_read_before: u32,
     /// Why the engine was refused a page.
     pub fault: Option<Fault>,
-    /// The page that it was refused only because this thread may not wait for the disk.
-    pub miss: Option<Box<Miss>>,
+    /// How many pages it had been asked for when it first refused one for lack of its bytes.
+    pub pages_read_by_miss: u32,
 }
 
 impl View {
     /// Pages for a thread that may block.
     pub fn reader<'a>(&'a mut self, disk: &'a dyn Disk) -> Reader<'a> {
+        self.reader_from(Source::scattered(disk, self.packs.clone(), None))
+    }
+
+    fn reader_from<'a>(&'a mut self, source: Source<'a>) -> Reader<'a> {
         Reader {
             view: self,
             replaced: None,
-            reach: Reach::Disk(disk),
-            source: None,
-            pin: None,
+            source,
             run: None,
             pattern: Pattern::default(),
             pages_read: 0,
             pages_read_before: 0,
             fault: None,
-            miss: None,
+            pages_read_by_miss: 0,
         }
     }
 
@@ -101,14 +82,15 @@ impl View {
 
     /// As [`View::pinned_reader`], with a pin that outlasts the reader.
     pub fn reader_through<'a>(&'a mut self, disk: &'a dyn Disk, pin: Arc<Pin>) -> Reader<'a> {
-        Reader { pin: Some(pin), ..self.reader(disk) }
+        self.reader_from(Source::scattered(disk, self.packs.clone(), Some(pin)))
     }
 
     /// Pages for the core's thread, which gives up on a request that needs the disk, or much of its file.
-    pub fn inline_reader<'a>(&'a mut self, disk: &'a dyn Disk) -> Reader<'a> {
-        Reader { reach: Reach::Cached(disk), ..self.reader(disk) }
+    pub fn inline_reader(&mut self) -> Reader<'_> {
+        self.reader_from(Source::at_hand(self.packs.clone()))
     }
 
+    #[cfg(test)]
     pub fn has(&self, number: u32) -> bool {
         self.whole(number).is_some()
     }
@@ -129,6 +111,11 @@ impl<'a> Reader<'a> {
         Self { replaced: Some(replaced), ..self }
     }
 
+    /// For an [inline reader](View::inline_reader).
+    pub fn pieces(&mut self) -> &mut Pieces {
+        self.source.pieces().expect("it reads only what is at hand")
+    }
+
     /// A page as of the view or later: enough for a copy that will be sent what changed since.
     pub fn read_at_least(&mut self, number: u32) -> Result<Slot, Fault> {
         if let Some(kept) = self.view.whole(number) {
@@ -141,13 +128,9 @@ impl<'a> Reader<'a> {
         if let Some(slot) = self.run.as_ref().and_then(slot) {
             return Ok(slot);
         }
-        let open = || Source::scattered(self.reach, self.view.packs.clone(), self.pin.take());
-        let (source, file) = (self.source.get_or_insert_with(open), self.view.file);
-        let run = source.run_with(file, number, numbers.clone()).map_err(Fault::from);
-        if let Err(Fault::Loading) = run {
-            let (packs, pages_read) = (self.view.packs.clone(), self.pages_read);
-            let miss = || Box::new(Miss { packs, file, number, run: numbers, pages_read });
-            self.miss.get_or_insert_with(miss);
+        let run = self.source.run_with(self.view.file, number, numbers).map_err(Fault::from);
+        if matches!(run, Err(Fault::Loading)) && self.pages_read_by_miss == 0 {
+            self.pages_read_by_miss = self.pages_read;
         }
         slot(self.run.insert(run?)).ok_or_else(|| Fault::Damaged(vec![number]))
     }
@@ -194,7 +177,7 @@ impl Pages for Reader<'_> {
             kept.copy_to(page);
             return Ok(());
         }
-        if self.pattern.fetches >= INLINE_FETCHES && matches!(self.reach, Reach::Cached(_)) {
+        if self.pattern.fetches >= INLINE_FETCHES && self.source.pieces().is_some() {
             return Err(PageFault::WouldBlock);
         }
         let slot = self.fetch(number).map_err(|fault| match fault {

@@ -11,6 +11,7 @@ mod jobs;
 mod lease;
 mod lock;
 mod origin;
+mod reads;
 mod sending;
 mod server;
 mod shipping;
@@ -102,6 +103,7 @@ enum Input {
     /// A large call that this thread took, once a worker has decoded it.
     Call(NodeId, Box<(GroupId, GroupCall)>, Responder),
     Finished(Finished),
+    Read(crate::FinishedRead),
     Receipt(ShipmentId, Option<Receipt>),
     LakeIsBusy(ShipmentId),
     HandOver(oneshot::Sender<()>),
@@ -121,6 +123,7 @@ struct Node {
     started: Instant,
     inboxes: Vec<Inbox>,
     jobs: Jobs,
+    reads: tidewater_reactor::Mail<crate::Read>,
 }
 
 struct State {
@@ -162,7 +165,7 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
     let disk = Arc::new(disk);
     let mut core = Core::open(config, disk.clone(), Now { wall: net.now(), ..now(started) })?;
     if let Some(dev) = &cluster.dev {
-        tokio::spawn(hang_on_demand(disk, dev.hung_disk_mark(node.id)));
+        tokio::spawn(hang_on_demand(disk.clone(), dev.hung_disk_mark(node.id)));
     }
     core.set_cluster_time(net.cluster_time());
     core.set_secret_seed(rand::random());
@@ -186,7 +189,9 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
         handed_over: None,
     };
     let (state, jobs) = (Mutex::new(state), Jobs::start(inboxes[0].clone())?);
-    let node = Arc::new(Node { state, net, threads: threads.clone(), started, inboxes, jobs });
+    let reads = start_reads(disk, inboxes[0].clone())?;
+    let node =
+        Arc::new(Node { state, net, threads: threads.clone(), started, inboxes, jobs, reads });
     origin::keep_noting(folder, node.clone())?;
     for (index, (calls, inputs)) in calls.into_iter().zip(inputs).enumerate() {
         let (node, peers) = (node.clone(), peers.take());
@@ -198,6 +203,22 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
         });
     }
     Ok(Edge { local, had_homes: groups.iter().any(|id| *id != GroupId::CATALOG), node })
+}
+
+fn start_reads(
+    disk: Arc<RealDisk>,
+    inbox: Inbox,
+) -> io::Result<tidewater_reactor::Mail<crate::Read>> {
+    let mut poller = tidewater_reactor::Poller::new()?;
+    let ((mail, mailbox), mut reads) = (poller.bell().mailbox(), reads::Reads::new(disk, &poller)?);
+    std::thread::Builder::new().name("reads".into()).spawn(move || {
+        while poller.wait(Duration::from_secs(60)).is_ok() {
+            std::iter::from_fn(|| reads.take()).for_each(|it| _ = inbox.send(Input::Read(it)));
+            std::iter::from_fn(|| mailbox.take()).for_each(|read| reads.push(read));
+            reads.submit();
+        }
+    })?;
+    Ok(mail)
 }
 
 async fn hang_on_demand(disk: Arc<RealDisk>, mark: PathBuf) {
@@ -265,6 +286,7 @@ impl Node {
                     self.jobs.run(job, &self.inboxes[0])
                 }
                 Output::Job(job) => rest.jobs.push(job),
+                Output::Read(read) => self.reads.send(read),
                 Output::Stop(error) => {
                     tracing::error!(%error, "this node can't use its files, so it stops: its peers carry on");
                     std::thread::sleep(LAST_WORDS_TIME);

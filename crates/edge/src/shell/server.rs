@@ -16,7 +16,6 @@ use tidewater_model::follow::Follow;
 use tidewater_model::home::{GroupCall, GroupReply, NodeStatus, Refusal};
 use tidewater_model::{DbId, GroupId, NodeId};
 use tidewater_net::{Incoming, LARGE_REPLY_BYTES, Responder, Service};
-use tidewater_threads::Timer;
 use tidewater_threads::workers::{self, Priority};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -31,7 +30,6 @@ const COUNT_CALLERS_EVERY: Duration = Duration::from_millis(50);
 const SOONEST_ALARM_ON_BEATS: Duration = Duration::from_millis(10);
 /// A call of this size is decoded on a worker.
 const LARGE_CALL_BYTES: usize = 1 << 20;
-const LOOKS_IN_A_BEAT: u32 = 4;
 const NEVER: Duration = Duration::from_secs(3600);
 
 type Call = (CallId, NodeId, GroupId, GroupCall);
@@ -54,15 +52,11 @@ pub struct Server {
     leases: Vec<(CallId, Duration)>,
     /// What the last burst gave.
     after_lock: AfterLock,
-    /// Has the first thread look for the pages that requests wait for, and when it is set to ring.
-    page_timer: Timer,
-    page_alarm: Option<Duration>,
     effort: Effort,
 }
 
 impl Server {
     pub fn new(node: Arc<Node>, index: usize) -> Self {
-        let page_timer = Timer::new().expect("a serving thread can have a timer");
         let (callers, gone, inputs, messages, calls, leases, after_lock) = Default::default();
         let callers_counted = node.started;
         Self {
@@ -78,8 +72,6 @@ impl Server {
             queue: FairQueue::new(),
             leases,
             after_lock,
-            page_timer,
-            page_alarm: None,
             effort: Effort::at(Instant::now()),
         }
     }
@@ -99,7 +91,6 @@ impl Server {
                 Some(message) = peers.recv(), if self.index == 0 => self.messages.push(message),
                 Some(call) = calls.recv() => self.take_call(call),
                 () = &mut timer => {}
-                () = self.page_timer.rung(), if self.page_alarm.is_some() => self.page_alarm = None,
                 () = std::future::ready(()), if !self.queue.is_empty() => {}
             }
             // Each burst draws the core's state from another thread's cache, so all that has come joins it.
@@ -202,13 +193,9 @@ impl Server {
         let mut state = self.run_calls(&node, state);
         gone.into_iter().for_each(|id| state.core.caller_left(id));
         self.end_burst(&mut state, began - node.started);
-        let gathering = node.threads.pace().beat() / LOOKS_IN_A_BEAT;
-        let (alarm, next_look) = (state.alarm, state.core.next_look_for_pages(gathering));
+        let alarm = state.alarm;
         drop(state);
         self.hand_out();
-        if let Some(next_look) = next_look.filter(|_| self.index == 0) {
-            self.set_page_alarm(next_look);
-        }
 
         let (late, took) = (began.saturating_duration_since(due), began.elapsed());
         if late + took > STALL {
@@ -219,13 +206,6 @@ impl Server {
             (0, _) => node.started + alarm,
             (_, false) => began + COUNT_CALLERS_EVERY,
             (_, true) => began + NEVER,
-        }
-    }
-
-    fn set_page_alarm(&mut self, alarm: Duration) {
-        if self.page_alarm.is_none_or(|set| alarm < set) {
-            self.page_timer.set(alarm.saturating_sub(self.node.started.elapsed()));
-            self.page_alarm = Some(alarm);
         }
     }
 
@@ -258,7 +238,7 @@ impl Server {
         let outputs = state.core.take_outputs();
         self.node.carry_out(state, outputs, &mut self.after_lock);
         state.syncs.is_unreported = false;
-        state.alarm = state.core.coarse_deadline();
+        state.alarm = state.core.deadline();
         if self.node.threads.pace().is_on_beats() && state.alarm > self.node.started.elapsed() {
             state.alarm = state.alarm.max(began + SOONEST_ALARM_ON_BEATS);
         }
@@ -271,7 +251,6 @@ impl Server {
     }
 
     fn feed_calls(&mut self, core: &mut Core) {
-        core.resume_cold_requests();
         self.leases.drain(..).for_each(|(id, ends)| core.start_lease(id, ends));
         self.calls.drain(..).for_each(|(id, from, to, call)| core.group_call(id, from, to, call));
     }
@@ -343,6 +322,7 @@ fn charged_to(call: &GroupCall) -> Option<DbId> {
 fn feed_input(state: &mut State, input: Input) {
     match input {
         Input::Finished(finished) => state.core.finish(finished),
+        Input::Read(finished) => state.core.finish_read(finished),
         Input::Receipt(id, receipt) => state.core.receipt(id, receipt),
         Input::LakeIsBusy(id) => state.core.lake_is_busy(id),
         Input::PeerIsBacklogged(node) => state.core.env.raft.peer_is_backlogged(node),

@@ -188,13 +188,22 @@ fn p3_a_read_that_waited_for_a_page_is_answered_only_by_a_confirmed_leader() {
     fleet.fill(A, DB, 1000);
     fleet.wait(10.0);
     let old = fleet.leader(A);
+    fleet.sql(A, DB, "SELECT sum(length(body)) FROM t");
+    fleet.wait(0.5);
+    fleet.disks[&old].cache_nothing();
     fleet.cut.insert(old);
     let send = |n: u32| {
         let request = request(&format!("SELECT length(body) FROM t WHERE id = {n}"));
         fleet.send_to(old, A, GroupCall::Sql { db: DB, request, witness: None })
     };
     let reads: Vec<_> = (1..1000).step_by(100).map(send).collect();
-    assert!(fleet.core(old).next_look_for_pages(Duration::ZERO).is_some());
+    fleet.holds_reads = true;
+    fleet.step();
+    fleet.holds_reads = false;
+    assert!(!fleet.held_reads.is_empty());
+    for (node, read) in std::mem::take(&mut fleet.held_reads) {
+        fleet.core(node).finish_read(read.run());
+    }
     fleet.sql(A, DB, "DELETE FROM t");
     fleet.cut.clear();
     for read in reads {

@@ -3,7 +3,7 @@
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
-use tidewater_edge::{CallId, Config, Core, Job, JobKind, Output, PeerMessage, Reply, ShipmentId};
+use tidewater_edge::{CallId, Config, Core, JobKind, Output, PeerMessage, Read, Reply, ShipmentId};
 use tidewater_model::home::*;
 use tidewater_model::record::{PartKey, Record};
 use tidewater_model::shipping::{GroupNews, Part, Receipt, Shipment};
@@ -195,8 +195,11 @@ pub struct Fleet {
     pub narrow_link: Option<Duration>,
     /// Each with the time at which it arrives.
     pub on_narrow_link: VecDeque<(Duration, NodeId, NodeId, PeerMessage)>,
+    /// While set, reads of the device go to `held_reads`, for the test to end.
+    pub holds_reads: bool,
+    pub held_reads: Vec<(NodeId, Read)>,
     cores: BTreeMap<NodeId, Core>,
-    stalled: Vec<(NodeId, Job)>,
+    stalled: Vec<(NodeId, Output)>,
     tweak: fn(&mut Config),
     steady: Duration,
     calls: u64,
@@ -225,6 +228,8 @@ impl Fleet {
             stall_files: BTreeSet::new(),
             narrow_link: None,
             on_narrow_link: VecDeque::new(),
+            holds_reads: false,
+            held_reads: Vec::new(),
             cores: BTreeMap::new(),
             stalled: Vec::new(),
             steady: Duration::ZERO,
@@ -316,9 +321,16 @@ impl Fleet {
             outputs.extend(core.take_outputs().into_iter().map(|output| (*node, output)));
         }
         if !self.stall_jobs {
-            outputs.extend(self.stalled.drain(..).map(|(node, job)| (node, Output::Job(job))));
+            outputs.extend(self.stalled.drain(..));
         }
-        outputs.into_iter().for_each(|(from, output)| self.perform(from, output));
+        while let Some((from, output)) = outputs.pop_front() {
+            // A read takes far less than a step, so a request may make many in one.
+            let goes_on = matches!(output, Output::Read(_)) && !self.holds_reads;
+            self.perform(from, output);
+            if let Some(core) = self.cores.get_mut(&from).filter(|_| goes_on) {
+                outputs.extend(core.take_outputs().into_iter().map(|output| (from, output)));
+            }
+        }
         while let Some((_, from, to, message)) =
             self.on_narrow_link.pop_front_if(|it| it.0 <= now.steady)
         {
@@ -396,11 +408,13 @@ impl Fleet {
                         || self.stall_transactions && job.kind() == JobKind::Any
                         || self.stall_files.contains(&from) && job.kind() == JobKind::Files) =>
             {
-                self.stalled.push((from, job))
+                self.stalled.push((from, Output::Job(job)))
             }
-            Output::Job(job) if self.disks[&from].oldest_call().is_some() => {
-                self.stalled.push((from, job))
+            Output::Job(_) | Output::Read(_) if self.disks[&from].oldest_call().is_some() => {
+                self.stalled.push((from, output))
             }
+            Output::Read(read) if self.holds_reads => self.held_reads.push((from, read)),
+            Output::Read(read) => self.core(from).finish_read(read.run()),
             Output::Job(job) => self.core(from).finish(job.run()),
             // The process ends, and the kernel keeps what it has in memory.
             Output::Stop(_) => _ = self.cores.remove(&from),

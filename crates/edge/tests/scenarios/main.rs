@@ -3,6 +3,7 @@
 mod backlog;
 mod buffer;
 mod cold_data;
+mod cold_reads;
 mod copies;
 #[path = "../../../control/src/counting.rs"]
 mod counting;

@@ -14,21 +14,33 @@ struct State {
     is_hung: bool,
 }
 
+/// Counts as a call that has not returned, until it is dropped.
+pub struct OpenCall(Calls, u64);
+
+impl Drop for OpenCall {
+    fn drop(&mut self) {
+        self.0.0.0.lock().open.retain(|it| *it != self.1);
+    }
+}
+
 impl Calls {
     pub fn watch<T>(&self, call: impl FnOnce() -> T) -> T {
-        let number = self.begin();
-        let result = call();
-        self.0.0.lock().open.retain(|it| *it != number);
-        result
+        let mut state = self.0.0.lock();
+        let _open = self.begin(&mut state);
+        self.0.1.wait_while(&mut state, |state| state.is_hung);
+        drop(state);
+        call()
     }
 
-    fn begin(&self) -> u64 {
+    pub fn begin_unless_hung(&self) -> Option<OpenCall> {
         let mut state = self.0.0.lock();
+        (!state.is_hung).then(|| self.begin(&mut state))
+    }
+
+    fn begin(&self, state: &mut State) -> OpenCall {
         state.begun += 1;
-        let number = state.begun;
-        state.open.push(number);
-        self.0.1.wait_while(&mut state, |state| state.is_hung);
-        number
+        state.open.push(state.begun);
+        OpenCall(self.clone(), state.begun)
     }
 
     pub fn set_hung(&self, is_hung: bool) {

@@ -8,7 +8,6 @@
 
 mod calls;
 pub mod damage;
-#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the real disk")]
 mod handles;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the real disk")]
 mod real;
@@ -16,21 +15,20 @@ mod real;
 mod real_file;
 mod simulated;
 
+pub use calls::OpenCall;
 pub use real::RealDisk;
 pub use simulated::SimDisk;
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, os::fd::BorrowedFd, sync::Arc};
 
 pub trait Disk: Send + Sync + 'static {
     /// Fails with `NotFound` if there is no such file.
     fn open(&self, path: &str) -> io::Result<Box<dyn File>>;
-    /// Opens a file for small reads, which fetch nothing beyond what they ask for.
-    fn open_scattered(&self, path: &str) -> io::Result<Box<dyn File>> {
-        self.open(path)
+    /// Opens a file for small reads, which fetch nothing beyond what they ask for. The disk keeps it
+    /// open until it loses its name or too many are, so keep only a `Weak` of it.
+    fn open_scattered(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.open(path).map(Arc::from)
     }
-    /// As [`Disk::open_scattered`], but that, and each read, fails with `WouldBlock` rather than
-    /// wait for the disk.
-    fn open_cached(&self, path: &str) -> io::Result<Box<dyn File>>;
     /// Opens the file as it is, or makes it and its folders.
     fn create(&self, path: &str) -> io::Result<Box<dyn File>>;
     /// Succeeds if there is no such file.
@@ -77,6 +75,14 @@ pub trait Disk: Send + Sync + 'static {
 pub trait File: Send + Sync {
     /// Fills `buffer`, or as much of it as the file reaches, and returns how much that was.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+    /// Fills `buffer` if that needs no wait for the disk, and says whether it did.
+    fn read_cached(&self, _buffer: &mut [u8], _offset: u64) -> bool {
+        false
+    }
+    /// For reads that the kernel carries out by itself.
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
     /// Writes all of `bytes`. A gap before them reads as zeros.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn size(&self) -> io::Result<u64>;

@@ -1,17 +1,23 @@
 //! The operating system's files.
 
-use super::calls::Calls;
+use super::calls::{Calls, OpenCall};
 use super::handles::Handles;
-use super::real_file::{ReadErrors, RealFile, stop_reading_ahead, warn_of_waiting};
+use super::real_file::{ReadErrors, RealFile};
 use super::{Disk, File, folder_of};
-use rustix::fs::{Mode, OFlags, ResolveFlags};
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
+use rustix::process::{Resource, getrlimit};
 use std::path::{Path, PathBuf};
 use std::{fs, io, sync::Arc};
+
+/// Files that are kept open take this fraction of the process's descriptors. Clients may take three quarters.
+const DESCRIPTOR_SHARE: u64 = 8;
+const TMPFS_MAGIC: u32 = 0x0102_1994;
 
 pub struct RealDisk {
     root: PathBuf,
     root_handle: fs::File,
+    is_in_memory: bool,
     read_errors: ReadErrors,
     calls: Calls,
     handles: Handles,
@@ -22,8 +28,19 @@ impl RealDisk {
     pub fn new(root: impl Into<PathBuf>) -> io::Result<Self> {
         let root = std::path::absolute(root.into())?;
         make_folder(&root)?;
-        let (read_errors, calls, handles) = Default::default();
-        Ok(Self { root_handle: fs::File::open(&root)?, root, read_errors, calls, handles })
+        let root_handle = fs::File::open(&root)?;
+        let is_in_memory =
+            rustix::fs::fstatfs(&root_handle).is_ok_and(|it| it.f_type as u32 == TMPFS_MAGIC);
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
+        let handles = Handles::new((descriptors / DESCRIPTOR_SHARE) as usize);
+        let (read_errors, calls) = Default::default();
+        Ok(Self { root, root_handle, is_in_memory, read_errors, calls, handles })
+    }
+
+    /// Shows [`Disk::oldest_call`] some reads that no thread waits in. It gives `None` while the disk
+    /// is [set to hang](Self::set_hung), and they must then go through [`File::read_at`].
+    pub fn begin_call(&self) -> Option<OpenCall> {
+        self.calls.begin_unless_hung()
     }
 
     /// While set, no call that may wait for the disk returns. It is a fault for tests.
@@ -32,35 +49,22 @@ impl RealDisk {
     }
 
     /// A read that updated the file's access time could wait for the file system's journal.
-    fn open_with(&self, path: &str, flags: OFlags, may_wait: bool) -> io::Result<fs::File> {
+    fn open_with(&self, path: &str, flags: OFlags) -> io::Result<Box<dyn File>> {
         let (root, flags) = (&self.root_handle, flags | OFlags::CLOEXEC);
         let mode = Mode::from_raw_mode(0o666);
         let open = |flags| self.calls.watch(|| rustix::fs::openat(root, path, flags, mode));
-        let quiet = flags | OFlags::NOATIME;
-        let opened = match may_wait {
-            true => open(quiet),
-            false => rustix::fs::openat2(root, path, quiet, Mode::empty(), ResolveFlags::CACHED),
-        };
-        let opened = match opened {
+        let opened = match open(flags | OFlags::NOATIME) {
             // Only a file's owner may ask for that.
-            Err(Errno::PERM) if may_wait => open(flags),
-            Err(Errno::PERM | Errno::NOSYS | Errno::INVAL) if !may_wait => {
-                warn_of_waiting();
-                open(flags)
-            }
+            Err(Errno::PERM) => open(flags),
             other => other,
         };
-        opened.map(Into::into).map_err(io::Error::from).inspect_err(|it| self.read_errors.note(it))
-    }
-
-    fn kept_open(&self, path: &str, may_wait: bool) -> io::Result<Box<dyn File>> {
-        let open = || self.open_with(path, OFlags::RDONLY, may_wait).inspect(stop_reading_ahead);
-        Ok(self.file(self.handles.get(path, open)?, may_wait))
-    }
-
-    fn file(&self, file: Arc<fs::File>, may_wait: bool) -> Box<dyn File> {
-        let (read_errors, calls) = (self.read_errors.clone(), self.calls.clone());
-        Box::new(RealFile { file, may_wait, read_errors, calls })
+        let file = opened.map_err(io::Error::from).inspect_err(|it| self.read_errors.note(it))?;
+        Ok(Box::new(RealFile {
+            file: file.into(),
+            is_in_memory: self.is_in_memory,
+            read_errors: self.read_errors.clone(),
+            calls: self.calls.clone(),
+        }))
     }
 
     /// Runs `act`, and again after making the folder of `path` if that was missing.
@@ -89,20 +93,16 @@ fn unless_missing(result: io::Result<()>) -> io::Result<()> {
 
 impl Disk for RealDisk {
     fn open(&self, path: &str) -> io::Result<Box<dyn File>> {
-        Ok(self.file(self.open_with(path, OFlags::RDWR, true)?.into(), true))
+        self.open_with(path, OFlags::RDWR)
     }
 
-    fn open_scattered(&self, path: &str) -> io::Result<Box<dyn File>> {
-        self.kept_open(path, true)
-    }
-
-    fn open_cached(&self, path: &str) -> io::Result<Box<dyn File>> {
-        self.kept_open(path, false)
+    fn open_scattered(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        let open = || self.open_with(path, OFlags::RDONLY).inspect(|it| it.stop_reading_ahead());
+        self.handles.get(path, || open().map(Arc::from))
     }
 
     fn create(&self, path: &str) -> io::Result<Box<dyn File>> {
-        let create = || self.open_with(path, OFlags::RDWR | OFlags::CREATE, true);
-        Ok(self.file(self.in_folder(path, create)?.into(), true))
+        self.in_folder(path, || self.open_with(path, OFlags::RDWR | OFlags::CREATE))
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {

@@ -3,11 +3,12 @@
 use super::calls::Calls;
 use super::{File, damage};
 use rustix::fs::{Advice, fadvise};
-use rustix::io::{Errno, ReadWriteFlags};
+use rustix::io::ReadWriteFlags;
 use std::io::{self, IoSliceMut};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{fs, num::NonZero, ops::Range, sync::Arc, sync::Once};
+use std::{fs, num::NonZero, ops::Range, sync::Arc};
 
 /// Counts the opens and reads on one disk that met damage.
 #[derive(Clone, Default)]
@@ -26,55 +27,19 @@ impl ReadErrors {
 }
 
 pub struct RealFile {
-    pub file: Arc<fs::File>,
-    /// Whether a read may wait for the disk.
-    pub may_wait: bool,
+    pub file: fs::File,
+    /// Whether its file system has no disk, so that no read waits.
+    pub is_in_memory: bool,
     pub read_errors: ReadErrors,
     pub calls: Calls,
-}
-
-impl RealFile {
-    fn read_some(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        if !self.may_wait {
-            let length = NonZero::new(buffer.len() as u64);
-            let parts = &mut [IoSliceMut::new(buffer)];
-            match rustix::io::preadv2(&self.file, parts, offset, ReadWriteFlags::NOWAIT) {
-                Err(Errno::OPNOTSUPP) => warn_of_waiting(),
-                // Only some kernels start to fetch what such a read has missed.
-                Err(Errno::AGAIN) => {
-                    _ = fadvise(&self.file, offset, length, Advice::WillNeed);
-                    return Err(io::ErrorKind::WouldBlock.into());
-                }
-                // Linux 5.9 and 5.10 may say this before the file's end, which would look like damage.
-                Ok(0) => {}
-                other => return Ok(other?),
-            }
-        }
-        self.calls.watch(|| self.file.read_at(buffer, offset))
-    }
-}
-
-/// Some file systems and sandboxes can't tell whether a read would wait. Sending every read to
-/// another thread would cost far more than waiting now and then.
-pub fn warn_of_waiting() {
-    static ONCE: Once = Once::new();
-    ONCE.call_once(|| {
-        tracing::warn!(
-            "this file system can't tell which reads would wait for the disk, so one request's \
-             read may hold up others: ext4 and XFS can, from Linux 5.12"
-        );
-    });
-}
-
-pub fn stop_reading_ahead(file: &fs::File) {
-    _ = fadvise(file, 0, None, Advice::Random);
 }
 
 impl File for RealFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut filled = 0;
         while filled < buffer.len() {
-            match self.read_some(&mut buffer[filled..], offset + filled as u64) {
+            let at = offset + filled as u64;
+            match self.calls.watch(|| self.file.read_at(&mut buffer[filled..], at)) {
                 Ok(0) => break,
                 Ok(read) => filled += read,
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
@@ -85,6 +50,19 @@ impl File for RealFile {
             }
         }
         Ok(filled)
+    }
+
+    /// It always fails on a file system that can't tell whether a read would wait, such as overlayfs.
+    fn read_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
+        if self.is_in_memory {
+            return self.file.read_exact_at(buffer, offset).is_ok();
+        }
+        let (length, parts) = (buffer.len(), &mut [IoSliceMut::new(buffer)]);
+        rustix::io::preadv2(&self.file, parts, offset, ReadWriteFlags::NOWAIT) == Ok(length)
+    }
+
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.file.as_fd())
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
@@ -106,7 +84,7 @@ impl File for RealFile {
     }
 
     fn stop_reading_ahead(&self) {
-        stop_reading_ahead(&self.file);
+        _ = fadvise(&self.file, 0, None, Advice::Random);
     }
 
     fn prefetch(&self, bytes: Range<u64>) {

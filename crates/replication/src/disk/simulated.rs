@@ -1,6 +1,7 @@
 //! A disk in memory that keeps only the promises of [`Disk`], and breaks when told to.
 
 use super::damage::BLOCK_BYTES;
+use super::handles::Handles;
 use super::{Disk, File, folder_of};
 use parking_lot::Mutex;
 use rand::Rng;
@@ -10,10 +11,20 @@ use std::{io, ops::Range, sync::Arc};
 
 /// A write is torn at multiples of this. Real sectors are larger, and so tear in fewer ways.
 const SECTOR_BYTES: usize = 128;
+/// So few files are kept open that readers often have to open them again.
+const OPEN_FILES: usize = 12;
+/// The kernel's cache has most bytes for this many reads, and then none for as many.
+const READS_IN_A_SPELL: u64 = 12;
 
 /// Clones share one disk.
-#[derive(Clone, Default)]
-pub struct SimDisk(Arc<Mutex<State>>);
+#[derive(Clone)]
+pub struct SimDisk(Arc<Mutex<State>>, Arc<Handles>);
+
+impl Default for SimDisk {
+    fn default() -> Self {
+        Self::with(State::default())
+    }
+}
 
 type FileId = u64;
 
@@ -21,7 +32,8 @@ type FileId = u64;
 struct State {
     files: BTreeMap<FileId, Contents>,
     next_file: FileId,
-    cached_opens: u64,
+    cached_reads: u64,
+    caches_nothing: bool,
     names: BTreeMap<String, FileId>,
     synced_names: BTreeMap<String, FileId>,
     /// Each step is atomic: a rename is one step that sets two names.
@@ -198,6 +210,10 @@ fn prefix_of(folder: &str) -> String {
 }
 
 impl SimDisk {
+    fn with(state: State) -> Self {
+        Self(Arc::new(Mutex::new(state)), Arc::new(Handles::new(OPEN_FILES)))
+    }
+
     /// While set, a call seems not to have returned. It is for the test to hold back the node's jobs.
     pub fn set_hung(&self, is_hung: bool) {
         self.0.lock().hung_call = is_hung.then_some(0);
@@ -206,6 +222,7 @@ impl SimDisk {
     /// Cuts the power: each unsynced change is kept, dropped or torn. Returns how many were not
     /// kept whole. Files that were open must not be used again.
     pub fn crash(&self, rng: &mut impl Rng) -> usize {
+        self.1.forget("");
         let state = &mut *self.0.lock();
         let keep = [0.0, 0.5, 0.9][rng.random_range(0..3)];
         let mut lost = 0;
@@ -245,7 +262,7 @@ impl SimDisk {
     /// A separate disk with the same contents, synced and not.
     #[must_use]
     pub fn copy(&self) -> Self {
-        Self(Arc::new(Mutex::new(State { hung_call: None, ..self.0.lock().clone() })))
+        Self::with(State { hung_call: None, ..self.0.lock().clone() })
     }
 
     /// Lets this many more changes or syncs succeed. All fail from then until the next
@@ -276,6 +293,11 @@ impl SimDisk {
     /// What a device would have delivered since the last call, if the kernel had nothing cached then.
     pub fn take_read_bytes(&self) -> usize {
         self.0.lock().read_blocks.replace(BTreeSet::new()).map_or(0, |it| it.len() * BLOCK_BYTES)
+    }
+
+    /// From now on, every read has to wait for the device.
+    pub fn cache_nothing(&self) {
+        self.0.lock().caches_nothing = true;
     }
 
     /// While set, every read fails.
@@ -324,18 +346,11 @@ impl SimDisk {
 impl Disk for SimDisk {
     fn open(&self, path: &str) -> io::Result<Box<dyn File>> {
         let file = *self.0.lock().names.get(path).ok_or(io::ErrorKind::NotFound)?;
-        Ok(Box::new(SimFile { disk: self.clone(), file }))
+        Ok(Box::new(SimFile { state: self.0.clone(), file }))
     }
 
-    /// Every third finds its file out of the cache.
-    fn open_cached(&self, path: &str) -> io::Result<Box<dyn File>> {
-        let mut state = self.0.lock();
-        state.cached_opens += 1;
-        if state.cached_opens.is_multiple_of(3) {
-            return Err(io::ErrorKind::WouldBlock.into());
-        }
-        drop(state);
-        self.open(path)
+    fn open_scattered(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.1.get(path, || self.open(path).map(Arc::from))
     }
 
     fn create(&self, path: &str) -> io::Result<Box<dyn File>> {
@@ -347,7 +362,7 @@ impl Disk for SimDisk {
             state.files.insert(file, Contents::default());
             state.set_names(vec![(path.into(), Some(file))]);
         }
-        Ok(Box::new(SimFile { disk: self.clone(), file: state.names[path] }))
+        Ok(Box::new(SimFile { state: self.0.clone(), file: state.names[path] }))
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
@@ -356,6 +371,7 @@ impl Disk for SimDisk {
         if state.names.contains_key(path) {
             state.set_names(vec![(path.into(), None)]);
         }
+        self.1.forget(path);
         Ok(())
     }
 
@@ -380,6 +396,7 @@ impl Disk for SimDisk {
             return Err(io::ErrorKind::NotFound.into());
         }
         state.set_names(step);
+        [from, to].into_iter().for_each(|path| self.1.forget(path));
         Ok(())
     }
 
@@ -428,13 +445,13 @@ impl Disk for SimDisk {
 }
 
 struct SimFile {
-    disk: SimDisk,
+    state: Arc<Mutex<State>>,
     file: FileId,
 }
 
 impl File for SimFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        let mut state = self.disk.0.lock();
+        let mut state = self.state.lock();
         let span = offset as usize..offset as usize + buffer.len();
         if let Some(read) = &mut state.read_blocks {
             let blocks = span.start / BLOCK_BYTES..span.end.div_ceil(BLOCK_BYTES);
@@ -450,21 +467,31 @@ impl File for SimFile {
         Ok(size)
     }
 
+    fn read_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let mut state = self.state.lock();
+        state.cached_reads += 1;
+        let is_cached = !state.caches_nothing
+            && (state.cached_reads / READS_IN_A_SPELL).is_multiple_of(2)
+            && !state.cached_reads.is_multiple_of(3);
+        drop(state);
+        is_cached && self.read_at(buffer, offset).is_ok_and(|read| read == buffer.len())
+    }
+
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let change = Change::Write { offset: offset as usize, bytes: bytes.into() };
-        self.disk.0.lock().change(self.file, change, offset as usize + bytes.len())
+        self.state.lock().change(self.file, change, offset as usize + bytes.len())
     }
 
     fn size(&self) -> io::Result<u64> {
-        Ok(self.disk.0.lock().contents(self.file)?.bytes.len() as u64)
+        Ok(self.state.lock().contents(self.file)?.bytes.len() as u64)
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
-        self.disk.0.lock().change(self.file, Change::Resize(size as usize), size as usize)
+        self.state.lock().change(self.file, Change::Resize(size as usize), size as usize)
     }
 
     fn sync(&self) -> io::Result<()> {
-        let mut state = self.disk.0.lock();
+        let mut state = self.state.lock();
         state.spend()?;
         if state.spend_sync() {
             state.contents(self.file)?.lose_writes();

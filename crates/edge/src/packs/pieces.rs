@@ -1,0 +1,85 @@
+//! The bytes of packs that a request has at hand, on a thread that may not wait for the disk.
+//!
+//! A piece is known by its place in a pack, and packs are never overwritten. So a piece can't go stale:
+//! after a checkpoint, a cleaning or a repair, the index just names other places.
+
+use super::{Packs, Place};
+use bytes::Bytes;
+use std::{io, ops::Range};
+
+/// A request keeps this many pieces, or fewer if they are large. One page may need four.
+const KEPT_PIECES: Range<usize> = 4..16;
+const KEPT_BYTES: usize = 96 << 10;
+
+/// Some bytes of one pack.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Span {
+    pub pack: u32,
+    pub offset: u32,
+    pub bytes: u32,
+}
+
+impl Span {
+    pub fn new(Place { pack, offset }: Place, bytes: u32) -> Self {
+        Self { pack, offset, bytes }
+    }
+
+    /// Where all of `part` lies in it.
+    fn find(self, part: Self) -> Option<Range<usize>> {
+        let start = part.offset.checked_sub(self.offset)? as usize;
+        let end = start + part.bytes as usize;
+        (self.pack == part.pack && end <= self.bytes as usize).then_some(start..end)
+    }
+}
+
+#[derive(Default)]
+pub struct Pieces {
+    /// The one that was used last is at the end.
+    held: Vec<(Span, Bytes)>,
+    /// What must be read from the device before the page that was refused can be had.
+    pub lacking: Vec<Span>,
+    /// A piece within this is fetched with all of it.
+    pub(super) run: Span,
+    /// Whether not to look in the kernel's cache for a piece that isn't held.
+    pub skips_kernel: bool,
+    /// How often the kernel has had one.
+    pub kernel_hits: u32,
+}
+
+impl Pieces {
+    pub fn add(&mut self, span: Span, bytes: Bytes) {
+        self.held.push((span, bytes));
+        let is_large = |held: &[(Span, Bytes)]| {
+            held.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > KEPT_BYTES
+        };
+        while self.held.len() > KEPT_PIECES.end
+            || self.held.len() > KEPT_PIECES.start && is_large(&self.held)
+        {
+            self.held.remove(0);
+        }
+    }
+
+    /// Fails with `WouldBlock` if the span is now among those that are lacking.
+    pub(super) fn get(&mut self, packs: &Packs, span: Span) -> io::Result<&[u8]> {
+        match self.held.iter().rposition(|(held, _)| held.find(span).is_some()) {
+            Some(at) => self.held[at..].rotate_left(1),
+            None => self.fetch(packs, self.run.find(span).map_or(span, |_| self.run))?,
+        }
+        let (held, bytes) = self.held.last().expect("it has been put there");
+        Ok(&bytes[held.find(span).expect("it was chosen for that")])
+    }
+
+    fn fetch(&mut self, packs: &Packs, span: Span) -> io::Result<()> {
+        let asks_kernel = !self.skips_kernel && self.lacking.is_empty();
+        if let Some(file) = asks_kernel.then(|| packs.if_open(span.pack)).flatten() {
+            let mut bytes = vec![0; span.bytes as usize];
+            if file.read_cached(&mut bytes, span.offset.into()) {
+                self.kernel_hits += 1;
+                self.add(span, bytes.into());
+                return Ok(());
+            }
+        }
+        self.lacking.extend((!self.lacking.contains(&span)).then_some(span));
+        Err(io::ErrorKind::WouldBlock.into())
+    }
+}
