@@ -32,7 +32,7 @@ use anyhow::{Result, ensure};
 use app::surroundings::Releases;
 use clap::value_parser;
 use cores::Cores;
-use fleet::{Fleet, Totals};
+use fleet::Fleet;
 use measure::{Driver, Measurement};
 use postgres::Postgres;
 use serde::Serialize;
@@ -41,6 +41,7 @@ use std::process::ExitCode;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use tidewater::Tidewater;
+use tidewater::lake_audit::LakeCheck;
 use tidewater::scenario::{self, Figures, Scenario};
 use traffic::{Load, Target, Traffic};
 
@@ -48,8 +49,6 @@ const POSTGRES_CONNECTIONS: [usize; 4] = [32, 64, 128, 256];
 /// The app's rows take this many times the page caches of its edges together.
 const DATA_TO_CACHES: u64 = 4;
 const LEAST_PAGE_CACHE: u64 = 16 << 20;
-/// With `--start-at`, each rate's traffic begins this long after the last one's was due to end.
-const BETWEEN_RATES: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -86,6 +85,13 @@ pub struct Options {
     /// Ship one of the app's releases this often [default: twice in a run, and never under an event]
     #[arg(long, value_name = "SECONDS", requires = "rate", value_parser = value_parser!(u64).range(1..=86_400))]
     release_every: Option<u64>,
+    /// Roll out the first backfill after this time in stages: to 5%, to 50% and then to all
+    #[arg(long, value_name = "SECONDS", requires = "release_every", conflicts_with = "against")]
+    #[arg(value_parser = value_parser!(u64).range(..=86_400))]
+    stage_after: Option<u64>,
+    /// Publish nothing, and follow the app's versions as another generator publishes them
+    #[arg(long, requires = "url", conflicts_with_all = ["release_every", "against"])]
+    follow_releases: bool,
     /// Evacuate the first region under the traffic, with its databases filled to this mean size
     #[arg(long, value_name = "KB", num_args = 0..=1, default_missing_value = "300")]
     #[arg(requires = "rate", conflicts_with = "against", value_parser = value_parser!(u64).range(1..1_000_000))]
@@ -179,7 +185,9 @@ struct Report {
     page_cache_bytes: Option<u64>,
     edges_disk_bytes: u64,
     lake: serde_json::Value,
-    expected_totals: Vec<Totals>,
+    /// With `--no-lake-audit`, what this generator's databases add to queries across all of the app's.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    lake_checks: Vec<LakeCheck>,
     #[serde(skip_serializing_if = "Option::is_none")]
     evacuation: Option<tidewater::evacuation::Evacuation>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -198,7 +206,7 @@ struct Comparison {
     postgres_wrong: u64,
 }
 
-/// Fails if any answer was wrong.
+/// Fails if any answer was wrong, or if something that goes on beside the traffic broke off.
 pub fn run(options: &Options) -> Result<ExitCode> {
     if let Some(deleted) = options.restore {
         return restores::run(options, deleted);
@@ -250,7 +258,8 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     if options.json {
         println!("{}", serde_json::to_string(&report)?);
     }
-    Ok(if report.wrong == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let is_whole = report.series.iter().chain([&report.run]).all(|run| run.errors.is_empty());
+    Ok(if report.wrong == 0 && is_whole { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 impl Options {
@@ -351,16 +360,6 @@ impl Options {
         target.digest().map(|()| wrong)
     }
 
-    /// Keeps several generators in step, through each rate of a series.
-    fn wait_for_turn(&self, turn: usize, load: &Load) {
-        let Some(first) = self.start_at else { return };
-        let start = first + (traffic::warm_up(load.time) + load.time + BETWEEN_RATES) * turn as u32;
-        match Duration::try_from(jiff::Timestamp::now().duration_until(start)) {
-            Ok(wait) => std::thread::sleep(wait),
-            Err(_) => eprintln!("  this run was due at {start}, and starts late"),
-        }
-    }
-
     fn measure_tidewater(&self, seed: u64, cores: &Cores) -> Result<Report> {
         let (fleet, threads, databases) = (self.fleet(seed), self.threads(), self.size().0);
         let target = Tidewater::start(self, self.secure_setup(cores), seed)?;
@@ -368,7 +367,10 @@ impl Options {
         driver.wrong = self.load(&target, fleet, seed)?;
         driver.settle()?;
         target.set_store_slow(true);
-        self.wait_for_turn(0, &driver.load);
+        // A watch first finds each database's leader, and then waits by itself.
+        if self.scenario != Some(Scenario::Watch) {
+            driver.load.wait_for_turn(0);
+        }
         let (mut scenario, mut evacuation, mut series) = (None, None, Vec::new());
         let run = if let Some(chosen) = self.scenario {
             let absence = self.absence.map(Duration::from_secs);
@@ -382,7 +384,7 @@ impl Options {
         } else if self.rate.len() > 1 {
             for (turn, rate) in self.rate.iter().enumerate() {
                 if turn > 0 {
-                    self.wait_for_turn(turn, &driver.load);
+                    driver.load.wait_for_turn(turn);
                 }
                 series.push(driver.run((*rate).into(), driver.load.time)?);
             }
@@ -397,9 +399,10 @@ impl Options {
         eprintln!("Checking homes and lake against what was acknowledged");
         let mut wrong = driver.wrong + target.audit_homes(fleet, threads)?;
         target.follow_releases(fleet)?;
-        let expected_totals = fleet.all_totals();
-        if !self.no_lake_audit {
-            wrong += target.audit_lake(fleet, &expected_totals)?;
+        let mut lake_checks = Vec::new();
+        match self.no_lake_audit {
+            true => lake_checks = LakeCheck::all(fleet, ""),
+            false => wrong += target.audit_lake(fleet)?,
         }
         Ok(Report {
             run,
@@ -411,7 +414,7 @@ impl Options {
             page_cache_bytes: self.page_cache_bytes(),
             edges_disk_bytes,
             lake,
-            expected_totals,
+            lake_checks,
             evacuation,
             scenario,
             comparison: None,
@@ -432,6 +435,7 @@ impl Options {
         };
         target.connections.store(best, Ordering::Relaxed);
         let postgres = self.measure(&mut driver)?;
+        ensure!(postgres.errors.is_empty(), postgres.errors.join("; "));
         let rates = ours.writes_per_core_second.zip(postgres.writes_per_core_second);
         let both_count = ours.within_limits && postgres.within_limits;
         let postgres_version = target.servers.version()?;
@@ -486,13 +490,20 @@ impl Options {
             time: Duration::from_secs(self.seconds),
             threads: self.threads(),
             traffic: self.traffic(),
-            releases: self
-                .release_every
-                .map(Duration::from_secs)
-                .map_or(Releases::Twice, Releases::Every),
+            releases: self.releases(),
             gives_up: false,
+            start_at: self.start_at,
         };
         Driver { target, fleet, load, each_second: self.each_second, wrong: 0 }
+    }
+
+    fn releases(&self) -> Releases {
+        let stage_after = self.stage_after.map(Duration::from_secs);
+        match self.release_every.map(Duration::from_secs) {
+            Some(gap) => Releases::Every { gap, stage_after },
+            None if self.follow_releases => Releases::Followed,
+            None => Releases::Twice,
+        }
     }
 
     fn threads(&self) -> usize {

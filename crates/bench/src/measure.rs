@@ -3,7 +3,7 @@
 use crate::app::surroundings::{keep_files_cold, ship_releases};
 use crate::fleet::Fleet;
 use crate::traffic::{Load, Outcome, P99_LIMIT, Stop, Tally, Target, offer};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -32,16 +32,24 @@ pub struct Measurement {
     /// The higher of the writes' and the reads' p99, in the median second and in the worst.
     pub usual_second_p99_ms: f64,
     pub worst_second_p99_ms: f64,
+    /// That figure for each second, and how many of the requests that fell due in it failed.
+    pub each_second: Vec<(f64, u64)>,
     pub lag_max_seconds: f64,
     pub device_read_mb_per_second: f64,
     /// How long each of the app's releases took to ship.
     pub releases_ms: Vec<f64>,
+    /// How long each step of a staged release took.
+    pub stages_ms: Vec<f64>,
     /// The reads of the app's past, whose times no limit covers.
     pub past_reads: usize,
     pub past_p50_ms: f64,
+    pub past_p99_ms: f64,
     pub past_max_ms: f64,
+    pub past_wrong: u64,
     pub refused: u64,
     pub unknown: u64,
+    /// Why the releases, the reads of the past or the watch on the lag broke off.
+    pub errors: Vec<String>,
     pub within_limits: bool,
 }
 
@@ -139,8 +147,13 @@ impl<T: Target> Driver<'_, T> {
             stop.now();
             (outcome, result_of(Some(lag)), result_of(releases), result_of(past))
         });
-        let (Outcome { seconds, began, elapsed, cpu_seconds, device_bytes, gave_up }, mut past) =
-            (outcome?, past?);
+        let Outcome { seconds, began, elapsed, cpu_seconds, device_bytes, gave_up } = outcome?;
+        let errors = [lag.as_ref().err(), releases.as_ref().err(), past.as_ref().err()];
+        let errors: Vec<_> = errors.into_iter().flatten().map(|it| format!("{it:#}")).collect();
+        // A search ends here. A single run may have been costly, so it keeps its other figures.
+        ensure!(errors.is_empty() || !(is_trial || load.gives_up), errors.join("; "));
+        errors.iter().for_each(|error| eprintln!("error beside the traffic: {error}"));
+        let (releases, mut past) = (releases.unwrap_or_default(), past.unwrap_or_default());
         let elapsed = elapsed.as_secs_f64();
 
         let (mut total, mut p99s) = (Tally::default(), Vec::new());
@@ -159,17 +172,23 @@ impl<T: Target> Driver<'_, T> {
         let cores: f64 = run.cores.values().sum();
         run.writes_per_core_second = (cores > 0.0).then(|| (run.writes_per_second / cores).round());
         run.offered_writes_per_second = writes_per_second.round();
-        (run.lag_max_seconds, run.releases_ms) = (lag?, releases?);
+        (run.lag_max_seconds, run.errors) = (lag.unwrap_or_default(), errors);
+        (run.releases_ms, run.stages_ms) = (releases.releases, releases.stages);
         run.device_read_mb_per_second = (device_bytes as f64 / 1e5 / elapsed).round() / 10.0;
         past.times.sort();
         let ms = |time: Option<&Duration>| time.map_or(0.0, |time| time.as_millis() as f64);
         (run.past_reads, run.past_max_ms) = (past.times.len(), ms(past.times.last()));
         run.past_p50_ms = ms(past.times.get(past.times.len() / 2));
+        run.past_p99_ms = ms(past.times.get(past.times.len() * 99 / 100));
+        run.past_wrong = past.wrong;
         total.wrong += past.wrong;
+        let failures = seconds.iter().map(|tally| tally.refused + tally.unknown);
+        run.each_second = p99s.iter().copied().zip(failures).collect();
         p99s.sort_by(f64::total_cmp);
         (run.usual_second_p99_ms, run.worst_second_p99_ms) =
             (p99s[p99s.len() / 2], p99s[p99s.len() - 1]);
         run.within_limits = !gave_up
+            && run.errors.is_empty()
             && is_quick(run.p99_ms())
             && run.lag_max_seconds < LAG_SECONDS
             && run.refused + run.unknown + total.wrong == 0;

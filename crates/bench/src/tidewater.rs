@@ -2,26 +2,30 @@
 
 pub mod evacuation;
 mod failures;
+mod home_audit;
+pub mod lake_audit;
 mod machines;
 mod overload;
+mod publishing;
 pub mod scenario;
 mod stage;
 mod support;
 mod timeline;
 mod watch;
 
-use crate::app::{self, releases};
+use crate::app;
 use crate::app_server::{APP_SERVERS_IN_A_REGION, AppServer, Leaders, Message, needs_key};
-use crate::fleet::{Answer, Failure, Fleet, Request, Totals};
+use crate::fleet::{Answer, Failure, Fleet, Request};
 use crate::http::{Endpoint, Pool};
 use crate::nodes::{Nodes, Setup};
 use crate::orm::Dialect;
-use crate::rows::{Cell, migration};
-use crate::table::{Content, Table};
+use crate::rows::migration;
+use crate::table::Table;
 use crate::traffic::{self, PastReads, Stop, Target, Traffic, on_threads};
 use crate::{Options, cpu, hrana};
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
+use publishing::{newest_version, publish, publish_in_stages, wait_for_app};
 use serde_json::json;
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -38,7 +42,6 @@ const WARM_CONNECTIONS: usize = 48;
 const DATABASES_PER_CREATE: usize = 1000;
 const CREATES_AT_ONCE: usize = 8;
 const ROWS_PER_LOAD: usize = 200;
-const TABLES_PER_AUDIT: usize = 8;
 /// Loads and audits in flight for each edge.
 const SIDE_BY_SIDE: usize = 8;
 const LONGEST_WAIT: Duration = Duration::from_secs(300);
@@ -137,7 +140,9 @@ impl Tidewater {
         };
         let admin = Client::trusting(url.expect("a cluster").trim_end_matches('/'), ca.as_deref())?;
         let admin = token.iter().fold(admin, |admin, token| admin.with_token(token));
-        if is_app && newest_version(&admin, &options.app)? == 0 {
+        if is_app && options.follow_releases {
+            wait_for_app(&admin, &options.app)?;
+        } else if is_app && newest_version(&admin, &options.app)? == 0 {
             // Only an app that exists can have a token.
             publish(&admin, &options.app, &app::tables(), 1)?;
         }
@@ -223,105 +228,12 @@ impl Tidewater {
         Ok(())
     }
 
-    /// Returns how many rows differ from what was acknowledged.
-    pub fn audit_homes(&self, fleet: &Fleet, threads: usize) -> Result<u64> {
-        self.read_homes(fleet, threads, false)
-    }
-
-    /// Goes on from what earlier runs with this seed have left. Returns how many rows they can't have.
-    pub fn adopt_homes(&self, fleet: &Fleet, threads: usize) -> Result<u64> {
-        let last = format!("/v1/databases/{}-{}", self.layout.prefix, fleet.databases() - 1);
-        let found = self.admin.patiently(|admin| admin.get(&last));
-        found.context("--loaded needs the --seed, --databases and --rows of an earlier run")?;
-        self.read_homes(fleet, threads, true)
-    }
-
     /// An earlier run or another generator may have shipped releases.
     pub fn follow_releases(&self, fleet: &Fleet) -> Result<()> {
         if fleet.is_app() {
             fleet.set_newest_version(newest_version(&self.admin, &self.app)?);
         }
         Ok(())
-    }
-
-    fn read_homes(&self, fleet: &Fleet, threads: usize, adopts: bool) -> Result<u64> {
-        let sql = fleet.rows.tables.iter().map(|table| {
-            let (name, order) = (&table.name, table.order());
-            let columns = table.written_columns().collect::<Vec<_>>().join(", ");
-            let changed = format!("WHERE revision <> 1 OR {order} >= ?1 ORDER BY {order}");
-            [
-                format!("SELECT {columns} FROM {name} {changed}"),
-                format!("SELECT count(*) FROM {name}"),
-            ]
-        });
-        let sql: Vec<_> = sql.enumerate().collect();
-        let audit_tables = async |edges: &Edges, db, tables: &[(usize, [String; 2])]| {
-            let statements = tables.iter().flat_map(|(table, [changed, count])| {
-                let preloaded = Cell::Integer(fleet.preloaded(db, *table).into());
-                [(changed.as_str(), vec![preloaded]), (count.as_str(), Vec::new())]
-            });
-            let audit = |answers: Vec<Answer<'_>>| {
-                let audit_table = |(at, (table, _)): (usize, &(usize, _))| {
-                    let changed = &answers[2 * at].rows;
-                    if adopts {
-                        fleet.adopt(db, *table, changed);
-                    }
-                    match answers[2 * at + 1].rows[0][0] {
-                        Cell::Integer(count) => fleet.audit(db, *table, changed, count),
-                        _ => 1,
-                    }
-                };
-                tables.iter().enumerate().map(audit_table).sum::<u64>()
-            };
-            edges.insist(db, &hrana::encode(statements), audit).await
-        };
-        self.for_each_database(fleet, threads, async |edges, db| {
-            let mut wrong = 0;
-            for tables in sql.chunks(TABLES_PER_AUDIT) {
-                wrong += audit_tables(edges, db, tables).await?;
-            }
-            Ok(wrong)
-        })
-    }
-
-    /// Returns how many tables' live rows or histories differ from `totals`.
-    pub fn audit_lake(&self, fleet: &Fleet, totals: &[Totals]) -> Result<u64> {
-        let (columns, ours) = (Totals::SQL, format!("WHERE _db LIKE '{}-%'", self.layout.prefix));
-        let mut checks = Vec::new();
-        for (table, totals) in fleet.rows.tables.iter().zip(totals) {
-            let name = &table.name;
-            checks.push((format!("SELECT {columns} FROM {name} {ours}"), totals.live.to_vec()));
-            let mut history = format!("history.{name} {ours}");
-            if has_gained_a_default(table, fleet.newest_version()) {
-                // An upgrade may show a revision again, but no record shows a row twice.
-                let twice = "GROUP BY _db, _lsn, id HAVING count(*) > 1";
-                checks.push((
-                    format!("SELECT count(*) FROM (SELECT 1 FROM {history} {twice}) t"),
-                    vec![0],
-                ));
-                history = format!("(SELECT DISTINCT _db, id, revision, updated FROM {history}) t");
-            }
-            checks.push((format!("SELECT {columns} FROM {history}"), totals.history.to_vec()));
-        }
-        if fleet.is_app() {
-            checks.push((
-                format!("SELECT count(*) FROM activity {ours}"),
-                vec![fleet.activity(totals)],
-            ));
-        }
-        let (at, mut wrong) = (json!(Timestamp::now().to_string()), 0);
-        for (sql, sums) in checks {
-            let answer =
-                self.admin.persistently(|admin| admin.query(&self.app, &sql, at.clone()))?;
-            let found =
-                (0..sums.len()).map(|column| answer["rows"][0][column].as_i64().unwrap_or(0));
-            let found: Vec<_> = found.collect();
-            if found != sums {
-                eprintln!("wrong: {sql} gave {found:?}, and {sums:?} was acknowledged");
-                wrong += 1;
-            }
-        }
-        Ok(wrong)
     }
 
     /// Has our own cluster compact the preload now, and not half a minute into a run.
@@ -397,31 +309,10 @@ fn with_ids(admin: &Client, edges: Vec<(String, Endpoint)>) -> Result<Vec<(Strin
     Ok(edges.into_iter().map(with_id).collect())
 }
 
-/// It is 0 if there is no such app.
-fn newest_version(admin: &Client, app: &str) -> Result<u32> {
-    let apps = admin.persistently(|admin| admin.get("/v1/apps"))?;
-    let found = apps["apps"].as_array().into_iter().flatten().find(|it| it["name"] == app);
-    Ok(found.and_then(|it| it["newest"].as_u64()).unwrap_or(0) as u32)
-}
-
 /// An app server has one token for all of its app's databases.
 fn app_token(admin: &Client, app: &str) -> Result<String> {
     let reply = admin.persistently(|admin| admin.post("/v1/tokens", json!({"app": app})))?;
     Ok(reply["token"].as_str().context("a token")?.into())
-}
-
-/// Publishes one of the app's versions, and retires those that are too old.
-fn publish(admin: &Client, app: &str, tables: &[Table], version: u32) -> Result<()> {
-    let sql = releases::migration(tables, version, Dialect::Sqlite).join(";\n");
-    let body = json!({"sql": sql, "retire_before": releases::oldest_live(version)});
-    admin.persistently(|it| it.put(&format!("/v1/apps/{app}/versions/{version}"), body.clone()))?;
-    Ok(())
-}
-
-/// Whether a release since the load has given the table's rows a new column with a default.
-fn has_gained_a_default(table: &Table, newest_version: u32) -> bool {
-    let shipped = app::FIRST_VERSION + 1..=newest_version;
-    table.extras.iter().any(|it| it.content == Content::Flag && shipped.contains(&it.since))
 }
 
 impl Target for Tidewater {
@@ -450,6 +341,14 @@ impl Target for Tidewater {
 
     fn release(&self, fleet: &Fleet, version: u32) -> Result<()> {
         publish(&self.admin, &self.app, &fleet.rows.tables, version)
+    }
+
+    fn release_in_stages(&self, fleet: &Fleet, version: u32, pause: Duration) -> Result<Vec<f64>> {
+        publish_in_stages(&self.admin, &self.app, &fleet.rows.tables, version, pause)
+    }
+
+    fn newest_version(&self) -> Result<u32> {
+        newest_version(&self.admin, &self.app)
     }
 
     fn read_the_past(&self, fleet: &Fleet, stop: &Stop) -> Result<PastReads> {

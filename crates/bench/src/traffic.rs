@@ -25,6 +25,8 @@ use tokio::sync::Semaphore;
 const IN_FLIGHT: u32 = 20_000;
 /// Traffic runs for half a run's length before it is measured, up to this.
 const WARM_UP_SECONDS: u64 = 15;
+/// With `--start-at`, each rate's traffic begins this long after the last one's was due to end.
+const BETWEEN_RATES: Duration = Duration::from_secs(5);
 
 /// The p99 of writes, and that of reads, must be within this.
 pub const P99_LIMIT: Duration = Duration::from_millis(10);
@@ -94,6 +96,21 @@ pub trait Target: Sync {
         anyhow::bail!("this run takes no releases")
     }
 
+    /// Ships one to a growing share of the workspaces. Gives the milliseconds that each step took.
+    fn release_in_stages(
+        &self,
+        _fleet: &Fleet,
+        _version: u32,
+        _pause: Duration,
+    ) -> Result<Vec<f64>> {
+        anyhow::bail!("this run takes no staged releases")
+    }
+
+    /// The last of the app's versions that anybody has published.
+    fn newest_version(&self) -> Result<u32> {
+        anyhow::bail!("this run takes no other generator's releases")
+    }
+
     /// Reads the app's past until `stop`, if the system keeps one.
     fn read_the_past(&self, _fleet: &Fleet, _stop: &Stop) -> Result<PastReads> {
         Ok(PastReads::default())
@@ -143,6 +160,19 @@ pub struct Load {
     pub releases: Releases,
     /// Ends the run once so many requests have been slow that its p99 can't be within the limit.
     pub gives_up: bool,
+    pub start_at: Option<jiff::Timestamp>,
+}
+
+impl Load {
+    /// Keeps several generators in step, through each rate of a series.
+    pub fn wait_for_turn(&self, turn: usize) {
+        let Some(first) = self.start_at else { return };
+        let start = first + (warm_up(self.time) + self.time + BETWEEN_RATES) * turn as u32;
+        match Duration::try_from(jiff::Timestamp::now().duration_until(start)) {
+            Ok(wait) => std::thread::sleep(wait),
+            Err(_) => eprintln!("  this run was due at {start}, and starts late"),
+        }
+    }
 }
 
 /// How many of a run's measured writes, and reads, have taken longer than the limit.

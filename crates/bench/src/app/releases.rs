@@ -16,6 +16,11 @@ pub fn oldest_live(version: u32) -> u32 {
     (version + 1).saturating_sub(LIVE_VERSIONS).max(1)
 }
 
+/// Whether one of the later releases changes a row of every workspace.
+pub fn has_backfill(version: u32) -> bool {
+    version % 2 == 1
+}
+
 /// A release's statements. In PostgreSQL each is a transaction of its own, and indexes on tables
 /// that are in use are built without blocking their writers.
 pub fn migration(tables: &[Table], version: u32, dialect: Dialect) -> Vec<String> {
@@ -35,9 +40,9 @@ pub fn migration(tables: &[Table], version: u32, dialect: Dialect) -> Vec<String
         script.add(format!("ALTER TABLE {table} DROP COLUMN legacy"));
     }
     if version >= FIRST_VERSION - LIVE_VERSIONS {
-        match version % 2 {
-            0 => script.add_feature(),
-            _ => script.add_index_and_backfill(),
+        match has_backfill(version) {
+            true => script.add_index_and_backfill(),
+            false => script.add_feature(),
         }
     }
     script.statements

@@ -1,6 +1,7 @@
 //! What goes on beside the app's requests: releases are shipped, and the kernel's cache is emptied.
 
 use super::LAST_VERSION;
+use super::releases::has_backfill;
 use crate::files;
 use crate::fleet::Fleet;
 use crate::traffic::{Load, Stop, Target, warm_up};
@@ -8,13 +9,20 @@ use anyhow::{Result, ensure};
 use std::time::{Duration, Instant};
 
 const FORGET_EVERY: Duration = Duration::from_secs(1);
+pub const FOLLOW_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub enum Releases {
     None,
     /// A third of the way through a run, and after two thirds.
     Twice,
-    Every(Duration),
+    /// The first backfill that falls due after `stage_after` is rolled out in stages.
+    Every {
+        gap: Duration,
+        stage_after: Option<Duration>,
+    },
+    /// Another generator ships them.
+    Followed,
 }
 
 impl Releases {
@@ -24,18 +32,26 @@ impl Releases {
     }
 }
 
-/// Gives the milliseconds that each release took. Clients move up a version once it has been shipped.
+/// The milliseconds that each plain release took, and each step of a staged one.
+#[derive(Default)]
+pub struct ReleaseTimes {
+    pub releases: Vec<f64>,
+    pub stages: Vec<f64>,
+}
+
+/// Clients move up a version once it has been shipped.
 pub fn ship_releases(
     target: &impl Target,
     fleet: &Fleet,
     load: Load,
     stop: &Stop,
-) -> Result<Vec<f64>> {
-    let (start, mut times) = (Instant::now() + warm_up(load.time), Vec::new());
-    let (gap, count) = match load.releases {
+) -> Result<ReleaseTimes> {
+    let (start, mut times) = (Instant::now() + warm_up(load.time), ReleaseTimes::default());
+    let (gap, count, mut stage_after) = match load.releases {
         Releases::None => return Ok(times),
-        Releases::Twice => (load.time / 3, 2),
-        Releases::Every(gap) => (gap, u32::MAX),
+        Releases::Followed => return follow_releases(target, fleet, stop).map(|()| times),
+        Releases::Twice => (load.time / 3, 2, None),
+        Releases::Every { gap, stage_after } => (gap, u32::MAX, stage_after),
     };
     for due in (1..=count).map(|number| start + gap * number) {
         if stop.comes_within(due.saturating_duration_since(Instant::now())) {
@@ -43,11 +59,23 @@ pub fn ship_releases(
         }
         let (version, began) = (fleet.newest_version() + 1, Instant::now());
         ensure!(version <= LAST_VERSION, "the app has no more releases");
-        target.release(fleet, version)?;
+        if stage_after.take_if(|after| due >= start + *after && has_backfill(version)).is_some() {
+            times.stages = target.release_in_stages(fleet, version, gap / 4)?;
+        } else {
+            target.release(fleet, version)?;
+            times.releases.push(began.elapsed().as_millis() as f64);
+        }
         fleet.set_newest_version(version);
-        times.push(began.elapsed().as_millis() as f64);
     }
     Ok(times)
+}
+
+/// Clients take a version once the next has been published, which shows that it has left any stage.
+fn follow_releases(target: &impl Target, fleet: &Fleet, stop: &Stop) -> Result<()> {
+    while !stop.comes_within(FOLLOW_EVERY) {
+        fleet.set_newest_version(fleet.newest_version().max(target.newest_version()? - 1));
+    }
+    Ok(())
 }
 
 /// This machine's memory could hold all the data, which a real server's can't.

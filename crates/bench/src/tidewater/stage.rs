@@ -238,6 +238,14 @@ impl Target for Stage<'_> {
         self.cluster.release(fleet, version)
     }
 
+    fn release_in_stages(&self, fleet: &Fleet, version: u32, pause: Duration) -> Result<Vec<f64>> {
+        self.cluster.release_in_stages(fleet, version, pause)
+    }
+
+    fn newest_version(&self) -> Result<u32> {
+        self.cluster.newest_version()
+    }
+
     fn read_the_past(&self, fleet: &Fleet, stop: &Stop) -> Result<PastReads> {
         self.cluster.read_the_past(fleet, stop)
     }

@@ -37,6 +37,7 @@ struct Change {
 impl Tidewater {
     pub(super) fn watch(&self, driver: &mut Driver<Self>) -> Result<(Measurement, Figures)> {
         let (stage, edges) = (&Stage::new(self, driver.fleet)?, self.layout.regions[0].1.len());
+        driver.load.wait_for_turn(0);
         let calm = (driver.load.time / 4).min(LONGEST_CALM);
         let (run, (calm, changes)) = stage.play(driver, calm, |calm| {
             eprintln!("  from {}, bring about faults", stage.timeline.on_the_clock(calm.end));
