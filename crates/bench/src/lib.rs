@@ -5,7 +5,10 @@
 
 mod app;
 mod app_server;
+mod clients;
+mod compare;
 mod cores;
+mod costs;
 mod cpu;
 mod distant_store;
 mod files;
@@ -31,6 +34,7 @@ mod versions;
 use anyhow::{Result, ensure};
 use app::surroundings::Releases;
 use clap::value_parser;
+use clients::ClientKind;
 use cores::Cores;
 use fleet::Fleet;
 use measure::{Driver, Measurement};
@@ -70,8 +74,11 @@ pub struct Options {
     /// The kind of statements to send [default: app, or plain with --url, --regions, --scenario or --evacuate]
     #[arg(long, value_enum)]
     traffic: Option<Traffic>,
-    /// Send the app's traffic as stock clients do: over HTTP/1.1, to any edge. Builds up to 0.3.1 need it
-    #[arg(long)]
+    /// How the app's traffic is sent
+    #[arg(long, value_enum, default_value_t, value_name = "KIND")]
+    clients: ClientKind,
+    /// The same as --clients stock. Builds up to 0.3.1 need it
+    #[arg(long, conflicts_with = "clients")]
     stock_clients: bool,
     /// The cores that each system's servers get for the app's traffic [default: half, up to 12]
     #[arg(long, conflicts_with = "url", value_name = "N", value_parser = value_parser!(u16).range(1..))]
@@ -161,6 +168,8 @@ pub struct Options {
     #[arg(value_parser = value_parser!(u64).range(1..=10_000_000))]
     restore: Option<u64>,
     #[command(flatten)]
+    compare: compare::Choice,
+    #[command(flatten)]
     past: pasts::Choice,
     #[command(flatten)]
     paths: paths::Choice,
@@ -224,6 +233,9 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     if options.paths.is_wanted() {
         return paths::run(options, seed);
     }
+    if !options.compare.variants.is_empty() {
+        return compare::run(options, seed);
+    }
     options.check()?;
     let cores = &options.set_cores_aside()?;
     if options.load_only {
@@ -266,6 +278,11 @@ impl Options {
     fn traffic(&self) -> Traffic {
         let is_beyond_app = self.url.is_some() || self.regions.is_some() || self.has_event();
         self.traffic.unwrap_or(if is_beyond_app { Traffic::Plain } else { Traffic::App })
+    }
+
+    fn clients(&self) -> ClientKind {
+        let is_stock = self.stock_clients || self.traffic() != Traffic::App;
+        if is_stock { ClientKind::Stock } else { self.clients }
     }
 
     fn has_event(&self) -> bool {
@@ -340,6 +357,7 @@ impl Options {
             program,
             cores,
             edge: edge.collect(),
+            environment: Vec::new(),
         }
     }
 
@@ -365,7 +383,7 @@ impl Options {
         let target = Tidewater::start(self, self.secure_setup(cores), seed)?;
         let mut driver = self.driver(&target, fleet);
         driver.wrong = self.load(&target, fleet, seed)?;
-        driver.settle()?;
+        measure::settle(&target)?;
         target.set_store_slow(true);
         // A watch first finds each database's leader, and then waits by itself.
         if self.scenario != Some(Scenario::Watch) {
@@ -428,7 +446,7 @@ impl Options {
         let setup = postgres_servers::Setup { cores, has_tls: fleet.is_app(), page_cache_bytes };
         let target = Postgres::start_loaded(fleet, self.traffic(), setup)?;
         let mut driver = self.driver(&target, fleet);
-        driver.settle()?;
+        measure::settle(&target)?;
         let best = match self.peer_connections {
             Some(connections) => connections.into(),
             None => self.best_connections(&mut driver)?,
@@ -484,8 +502,13 @@ impl Options {
     }
 
     fn driver<'a, T>(&self, target: &'a T, fleet: &'static Fleet) -> Driver<'a, T> {
-        let load = Load {
-            writes_per_second: self.rate().unwrap_or(0.0),
+        let load = self.load_at(self.rate().unwrap_or(0.0));
+        Driver { target, fleet, load, each_second: self.each_second, wrong: 0 }
+    }
+
+    fn load_at(&self, writes_per_second: f64) -> Load {
+        Load {
+            writes_per_second,
             reads_per_write: self.reads.into(),
             time: Duration::from_secs(self.seconds),
             threads: self.threads(),
@@ -493,8 +516,7 @@ impl Options {
             releases: self.releases(),
             gives_up: false,
             start_at: self.start_at,
-        };
-        Driver { target, fleet, load, each_second: self.each_second, wrong: 0 }
+        }
     }
 
     fn releases(&self) -> Releases {

@@ -1,6 +1,7 @@
 //! One measured stretch of traffic, and the search for the highest rate that keeps the limits.
 
 use crate::app::surroundings::{keep_files_cold, ship_releases};
+use crate::costs::Costs;
 use crate::fleet::Fleet;
 use crate::traffic::{Load, Outcome, P99_LIMIT, Stop, Tally, Target, offer};
 use anyhow::{Result, ensure};
@@ -24,6 +25,8 @@ pub struct Measurement {
     /// `None` when the servers are on other machines.
     pub writes_per_core_second: Option<f64>,
     pub cores: BTreeMap<String, f64>,
+    /// Microseconds of CPU for each request, by process and thread.
+    pub costs: Costs,
     pub ack_p50_ms: f64,
     pub ack_p99_ms: f64,
     pub ack_max_ms: f64,
@@ -147,7 +150,8 @@ impl<T: Target> Driver<'_, T> {
             stop.now();
             (outcome, result_of(Some(lag)), result_of(releases), result_of(past))
         });
-        let Outcome { seconds, began, elapsed, cpu_seconds, device_bytes, gave_up } = outcome?;
+        let Outcome { seconds, began, elapsed, cpu_seconds, costs, device_bytes, gave_up } =
+            outcome?;
         let errors = [lag.as_ref().err(), releases.as_ref().err(), past.as_ref().err()];
         let errors: Vec<_> = errors.into_iter().flatten().map(|it| format!("{it:#}")).collect();
         // A search ends here. A single run may have been costly, so it keeps its other figures.
@@ -171,6 +175,7 @@ impl<T: Target> Driver<'_, T> {
         run.cores = cpu_seconds.into_iter().map(|(role, cpu)| (role, cpu / elapsed)).collect();
         let cores: f64 = run.cores.values().sum();
         run.writes_per_core_second = (cores > 0.0).then(|| (run.writes_per_second / cores).round());
+        run.costs = costs.for_each_of(total.answered());
         run.offered_writes_per_second = writes_per_second.round();
         (run.lag_max_seconds, run.errors) = (lag.unwrap_or_default(), errors);
         (run.releases_ms, run.stages_ms) = (releases.releases, releases.stages);
@@ -194,23 +199,30 @@ impl<T: Target> Driver<'_, T> {
             && run.refused + run.unknown + total.wrong == 0;
         self.wrong += total.wrong;
         eprintln!("  {writes_per_second:>6.0}/s for {elapsed:>3.0} s: {run}");
+        if !is_trial && run.costs.of_servers() > 0.0 {
+            eprint!(
+                "    {:.1} µs a request in the servers:\n{}",
+                run.costs.of_servers(),
+                run.costs
+            );
+        }
         total.first_failure.inspect(|failure| eprintln!("    such as {failure}"));
         Ok(run)
     }
+}
 
-    /// Waits until the servers have digested the preload, so that it isn't charged to the run.
-    pub fn settle(&self) -> Result<()> {
-        self.target.lag_seconds()?;
-        let used = || self.target.cpu_seconds().iter().map(|(_, cpu)| cpu).sum::<f64>();
-        for _ in 0..60 {
-            let before = used();
-            std::thread::sleep(Duration::from_secs(1));
-            if used() - before < 0.5 {
-                break;
-            }
+/// Waits until the servers have digested the preload, so that it isn't charged to the run.
+pub fn settle(target: &impl Target) -> Result<()> {
+    target.lag_seconds()?;
+    let used = || target.cpu_seconds().iter().map(|(_, cpu)| cpu).sum::<f64>();
+    for _ in 0..60 {
+        let before = used();
+        std::thread::sleep(Duration::from_secs(1));
+        if used() - before < 0.5 {
+            break;
         }
-        Ok(())
     }
+    Ok(())
 }
 
 fn result_of<T: Default>(thread: Option<std::thread::ScopedJoinHandle<Result<T>>>) -> Result<T> {

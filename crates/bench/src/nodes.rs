@@ -4,7 +4,7 @@
 use crate::cores::Cores;
 use crate::distant_store::DistantStore;
 use crate::http::Endpoint;
-use crate::{cpu, files};
+use crate::{costs, cpu, files};
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
@@ -49,6 +49,7 @@ pub struct Setup {
     pub cores: Cores,
     /// The table `edge` of cluster.toml.
     pub edge: toml::Table,
+    pub environment: Vec<(String, String)>,
 }
 
 /// A node ends when its standard input is closed, which waiting does.
@@ -133,6 +134,7 @@ impl Nodes {
         let mut command = self.setup.cores.command(program);
         command.args(["node", tidewater_dev::END_WITH_PARENT, "--name", &node.name, "--config"]);
         command.arg(self.folder.path().join("cluster.toml")).env("TIDEWATER_LOG", level);
+        command.envs(self.setup.environment.iter().cloned());
         *self.processes[index].lock() = Some(Process(command.stdin(Stdio::piped()).spawn()?));
         Ok(())
     }
@@ -234,6 +236,11 @@ impl Nodes {
     /// The first edge's.
     pub fn resident_bytes(&self) -> u64 {
         self.processes[0].lock().as_ref().map_or(0, |it| cpu::resident_bytes(it.0.id()))
+    }
+
+    pub fn processes(&self) -> Vec<costs::Process> {
+        let nodes = self.config.nodes.iter().enumerate();
+        nodes.filter_map(|(index, node)| Some((node.name.clone(), self.pid(index)?))).collect()
     }
 
     pub fn cpu_seconds(&self) -> Vec<(String, f64)> {

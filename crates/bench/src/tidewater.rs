@@ -15,6 +15,8 @@ mod watch;
 
 use crate::app;
 use crate::app_server::{APP_SERVERS_IN_A_REGION, AppServer, Leaders, Message, needs_key};
+use crate::clients::ClientKind;
+use crate::costs::Process;
 use crate::fleet::{Answer, Failure, Fleet, Request};
 use crate::http::{Endpoint, Pool};
 use crate::nodes::{Nodes, Setup};
@@ -53,8 +55,9 @@ pub struct Tidewater {
     admin: Client,
     app: String,
     layout: Arc<Layout>,
-    /// `None` if the traffic comes from stock clients.
-    app_servers: Option<AppServers>,
+    /// Those that send the traffic, unless a comparison names others.
+    clients: ClientKind,
+    app_servers: AppServers,
 }
 
 /// What the app servers have learned, which they keep from one run to the next.
@@ -168,11 +171,14 @@ impl Tidewater {
         }
         let first = regions.values().next().context("the cluster has no edges in those regions")?;
         let shunned = first.iter().map(|_| AtomicBool::default()).collect();
-        let app_servers = (is_app && !options.stock_clients).then(|| {
-            let (databases, edges) = (options.size().0, with_ids(&admin, edges)?);
-            anyhow::Ok(AppServers { databases, edges, leaders: Default::default() })
-        });
-        let app_servers = app_servers.transpose()?;
+        let clients = options.clients();
+        let edges = if clients == ClientKind::Stock && options.compare.variants.is_empty() {
+            edges
+        } else {
+            with_ids(&admin, edges)?
+        };
+        let app_servers =
+            AppServers { databases: options.size().0, edges, leaders: Default::default() };
         let layout = Layout {
             prefix: format!("w{:08x}", seed as u32),
             regions: regions.into_iter().collect(),
@@ -181,7 +187,7 @@ impl Tidewater {
             shunned,
         };
         let (app, layout) = (options.app.clone(), Arc::new(layout));
-        Ok(Self { own, secure, admin, app, layout, app_servers })
+        Ok(Self { own, secure, admin, app, layout, clients, app_servers })
     }
 
     pub fn load(&self, fleet: &Fleet, threads: usize) -> Result<()> {
@@ -265,9 +271,23 @@ impl Tidewater {
         Edges { layout: self.layout.clone(), pools, app_servers: Vec::new() }
     }
 
+    /// One thread's share of clients that never repeat a request.
+    pub async fn clients_of_kind(&self, kind: ClientKind, threads: usize) -> Edges {
+        self.clients(kind, threads, CONNECTIONS, Duration::ZERO).await
+    }
+
     /// One thread's share of each region's app servers, or else of the stock clients' `connections`.
-    async fn clients(&self, threads: usize, connections: usize, retry_for: Duration) -> Edges {
-        let Some(all) = &self.app_servers else { return self.edges(threads, connections).await };
+    async fn clients(
+        &self,
+        kind: ClientKind,
+        threads: usize,
+        connections: usize,
+        retry_for: Duration,
+    ) -> Edges {
+        if kind == ClientKind::Stock {
+            return self.edges(threads, connections).await;
+        }
+        let all = &self.app_servers;
         let count = APP_SERVERS_IN_A_REGION.div_ceil(threads);
         let regions = self.layout.regions.iter().flat_map(|it| std::iter::repeat_n(&it.0, count));
         let starts = regions.map(|it| AppServer::connect(it, &all.edges, all.take(), retry_for));
@@ -319,7 +339,7 @@ impl Target for Tidewater {
     type Client = Edges;
 
     async fn client(&self, threads: usize) -> Result<Edges> {
-        Ok(self.clients(threads, CONNECTIONS, Duration::ZERO).await)
+        Ok(self.clients_of_kind(self.clients, threads).await)
     }
 
     fn cpu_seconds(&self) -> Vec<(String, f64)> {
@@ -329,6 +349,12 @@ impl Target for Tidewater {
         let nodes = self.own.iter().flat_map(Cluster::nodes);
         let role = |node: &tidewater_dev::Node| format!("{:?}", node.role).to_lowercase();
         nodes.filter_map(|node| Some((role(&node), cpu::tree_seconds(node.pid?)))).collect()
+    }
+
+    fn processes(&self) -> Vec<Process> {
+        let own = self.own.iter().flat_map(Cluster::nodes);
+        let own = own.filter_map(|node| Some((node.name, node.pid?)));
+        own.chain(self.secure.iter().flat_map(Nodes::processes)).collect()
     }
 
     fn device_bytes(&self) -> u64 {

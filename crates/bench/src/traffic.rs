@@ -2,6 +2,7 @@
 //! then.
 
 use crate::app::{self, surroundings::Releases};
+use crate::costs::{Costs, Process, Reading};
 use crate::fleet::{Answer, Failure, Fleet, Request};
 use crate::orm::{self, Dialect};
 use crate::rows::{Kind, TABLES};
@@ -72,6 +73,11 @@ pub trait Target: Sync {
 
     /// The CPU time of all its server processes so far, by role. Empty if they are out of sight.
     fn cpu_seconds(&self) -> Vec<(String, f64)>;
+
+    /// Its server processes, if their threads' times tell what they do.
+    fn processes(&self) -> Vec<Process> {
+        Vec::new()
+    }
 
     /// How far behind the changes' consumer is. It may wait to find out.
     fn lag_seconds(&self) -> Result<f64>;
@@ -177,7 +183,7 @@ impl Load {
 
 /// How many of a run's measured writes, and reads, have taken longer than the limit.
 #[derive(Default)]
-struct Slow([AtomicU64; 2]);
+pub struct Slow([AtomicU64; 2]);
 
 impl Slow {
     fn note(&self, is_write: bool, due: Instant) {
@@ -213,6 +219,10 @@ impl Default for Tally {
 }
 
 impl Tally {
+    pub fn answered(&self) -> u64 {
+        self.writes.len() + self.reads.len()
+    }
+
     pub fn add(&mut self, other: &Self) {
         self.writes += &other.writes;
         self.reads += &other.reads;
@@ -256,7 +266,9 @@ pub fn on_threads<T: Send>(
         tokio::task::LocalSet::new().block_on(&runtime, work(thread))
     };
     std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..threads).map(|thread| scope.spawn(move || run(thread))).collect();
+        let named = || std::thread::Builder::new().name("clients".into());
+        let threads = (0..threads).map(|thread| named().spawn_scoped(scope, move || run(thread)));
+        let threads = threads.collect::<Result<Vec<_>, _>>()?;
         threads.into_iter().map(|thread| thread.join().expect("a client thread")).collect()
     })
 }
@@ -269,6 +281,7 @@ pub struct Outcome {
     /// Until the last of them was answered.
     pub elapsed: Duration,
     pub cpu_seconds: BTreeMap<String, f64>,
+    pub costs: Costs,
     pub device_bytes: u64,
     pub gave_up: bool,
 }
@@ -299,7 +312,13 @@ pub fn offer<T: Target>(target: &T, fleet: &'static Fleet, load: Load) -> Result
         std::thread::sleep(warm_up);
         let began = jiff::Timestamp::now();
         let (start, before, read) = (Instant::now(), target.cpu_seconds(), target.device_bytes());
-        all.wait();
+        let (processes, is_over) = (target.processes(), Stop::default());
+        let costs = std::thread::scope(|scope| {
+            let counting = scope.spawn(|| count_costs(&processes, &is_over));
+            all.wait();
+            is_over.now();
+            counting.join().expect("the counting thread")
+        });
         let gave_up = load.gives_up && slow.are_too_many(&load);
         let elapsed = start.elapsed().max(if gave_up { Duration::ZERO } else { load.time });
         let (after, device_bytes) =
@@ -320,8 +339,20 @@ pub fn offer<T: Target>(target: &T, fleet: &'static Fleet, load: Load) -> Result
             seconds[0].wrong += warming.iter().map(|tally| tally.wrong).sum::<u64>();
         }
         seconds.truncate(elapsed.as_secs() as usize + 1);
-        Ok(Outcome { seconds, began, elapsed, cpu_seconds, device_bytes, gave_up })
+        Ok(Outcome { seconds, began, elapsed, cpu_seconds, costs, device_bytes, gave_up })
     })
+}
+
+/// It reads each second, as workers come and go.
+fn count_costs(processes: &[Process], stop: &Stop) -> Costs {
+    let (mut last, mut costs, mut is_over) = (Reading::of(processes), Costs::default(), false);
+    while !is_over {
+        is_over = stop.comes_within(Duration::from_secs(1));
+        let now = Reading::of(processes);
+        costs.add(&now.since(&last));
+        last = now;
+    }
+    costs
 }
 
 async fn offer_share<T: Target>(
@@ -333,40 +364,79 @@ async fn offer_share<T: Target>(
     slow: &Arc<Slow>,
 ) -> Result<Vec<Tally>> {
     let time = warm_up + load.time;
-    let per_second = load.writes_per_second * (1.0 + load.reads_per_write) / load.threads as f64;
     let seconds = Rc::new(RefCell::new(vec![Tally::default(); time.as_secs() as usize]));
-    let in_flight = Arc::new(Semaphore::new(IN_FLIGHT as usize));
-    let (mut random, timer, start) = (SmallRng::from_os_rng(), Timer::new()?, Instant::now());
-    let mut offset = Duration::ZERO;
+    let (mut sender, start, mut offset) = (Sender::new(load)?, Instant::now(), Duration::ZERO);
     loop {
-        offset += Duration::from_secs_f64(random.sample::<f64, _>(rand_distr::Exp1) / per_second);
+        offset += sender.next_gap();
         if offset >= time && !target.wants_more() || load.gives_up && slow.are_too_many(&load) {
             break;
         }
-        let (due, second) = (start + offset, offset.as_secs() as usize);
+        let second = offset.as_secs() as usize;
         if offset >= time {
             seconds.borrow_mut().resize_with(second + 1, Tally::default);
         }
-        timer.wait_until(due).await?;
-        let Ok(permit) = in_flight.clone().try_acquire_owned() else {
-            seconds.borrow_mut()[second].refused += 1;
-            continue;
+        let slow = (load.gives_up && offset >= warm_up).then(|| slow.clone());
+        sender.send(client, fleet, start + offset, (&seconds, second), slow).await?;
+    }
+    sender.finish().await?;
+    Ok(seconds.take())
+}
+
+/// One thread's share of the traffic.
+pub struct Sender {
+    load: Load,
+    random: SmallRng,
+    timer: Timer,
+    in_flight: Arc<Semaphore>,
+}
+
+impl Sender {
+    pub fn new(load: Load) -> Result<Self> {
+        let in_flight = Arc::new(Semaphore::new(IN_FLIGHT as usize));
+        Ok(Self { load, random: SmallRng::from_os_rng(), timer: Timer::new()?, in_flight })
+    }
+
+    /// From one request's due time to the next one's.
+    pub fn next_gap(&mut self) -> Duration {
+        let Load { writes_per_second, reads_per_write, threads, .. } = self.load;
+        let per_second = writes_per_second * (1.0 + reads_per_write) / threads as f64;
+        Duration::from_secs_f64(self.random.sample::<f64, _>(rand_distr::Exp1) / per_second)
+    }
+
+    /// Starts a request when it is due. Its outcome is counted in the tally at this place.
+    pub async fn send(
+        &mut self,
+        client: &Rc<impl Client + 'static>,
+        fleet: &'static Fleet,
+        due: Instant,
+        (tallies, place): (&Rc<RefCell<Vec<Tally>>>, usize),
+        slow: Option<Arc<Slow>>,
+    ) -> Result<()> {
+        self.timer.wait_until(due).await?;
+        let Ok(permit) = self.in_flight.clone().try_acquire_owned() else {
+            let tally = &mut tallies.borrow_mut()[place];
+            tally.refused += 1;
+            tally.first_failure.get_or_insert_with(|| "the generator had too many out".into());
+            return Ok(());
         };
-        let is_write = random.random_bool(1.0 / (1.0 + load.reads_per_write));
-        let request = load.traffic.next(fleet, &mut random, is_write);
-        let slow = (offset >= warm_up).then(|| slow.clone());
-        let (client, seconds) = (client.clone(), seconds.clone());
+        let is_write = self.random.random_bool(1.0 / (1.0 + self.load.reads_per_write));
+        let request = self.load.traffic.next(fleet, &mut self.random, is_write);
+        let (client, tallies) = (client.clone(), tallies.clone());
         tokio::task::spawn_local(async move {
             let note = |outcome: Result<Answer<'_>, _>| {
                 slow.inspect(|slow| slow.note(is_write, due));
-                seconds.borrow_mut()[second].note(fleet, &request, due, outcome);
+                tallies.borrow_mut()[place].note(fleet, &request, due, outcome);
             };
             client.send(fleet, &request, note).await;
             drop(permit);
         });
+        Ok(())
     }
-    let _all_back = in_flight.acquire_many(IN_FLIGHT).await?;
-    Ok(seconds.take())
+
+    /// Returns once every request has ended.
+    pub async fn finish(self) -> Result<()> {
+        Ok(self.in_flight.acquire_many(IN_FLIGHT).await.map(drop)?)
+    }
 }
 
 /// Tokio's timers fire on whole milliseconds, which would send requests in bunches that a server

@@ -212,7 +212,8 @@ impl Target for Stage<'_> {
     type Client = Recorded;
 
     async fn client(&self, threads: usize) -> Result<Recorded> {
-        let edges = self.cluster.clients(threads, CONNECTIONS, RETRY_FOR).await;
+        let edges =
+            self.cluster.clients(self.cluster.clients, threads, CONNECTIONS, RETRY_FOR).await;
         self.has_begun.now();
         Ok(Recorded { edges, timeline: self.timeline.clone(), tray: self.timeline.add_tray() })
     }

@@ -47,6 +47,18 @@ fn the_real_app_gets_right_answers_through_two_releases_as_postgres_does() {
 }
 
 #[test]
+fn the_benchmark_compares_two_kinds_of_client_in_turns() {
+    let variants = ["--variant", "this", "--variant", "this,stock"];
+    let options = ["--seconds", "2", "--rows", "20", "--no-lake-audit"];
+    let report = bench(&[&options[..], &variants[..]].concat())();
+    assert_eq!(report["wrong"], 0, "{report}");
+    let stock = &report["variants"][1];
+    assert!(stock["reads_per_second"].as_f64().unwrap() > 0.0, "{report}");
+    assert!(stock["costs"]["edge-1"].as_object().is_some_and(|it| !it.is_empty()), "{report}");
+    assert!(stock["against_the_first"]["standard_error"].as_f64().unwrap() > 0.0, "{report}");
+}
+
+#[test]
 fn the_benchmarks_orm_traffic_gets_right_answers() {
     let report = bench(&["--seconds", "3", "--regions", "1", "--traffic", "orm"])();
     for count in ["wrong", "unknown", "refused"] {
