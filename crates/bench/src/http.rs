@@ -77,6 +77,7 @@ impl Endpoint {
             buffer: Vec::with_capacity(4096),
             used: Instant::now(),
             is_last: false,
+            leader: None,
         })
     }
 
@@ -105,6 +106,8 @@ struct Connection {
     used: Instant,
     /// The server has said that it takes no more requests here.
     is_last: bool,
+    /// The node that the last reply named.
+    leader: Option<u64>,
 }
 
 impl Connection {
@@ -126,10 +129,12 @@ impl Connection {
             if let httparse::Status::Complete(start) = head.parse(&self.buffer)? {
                 let closes = |h: &httparse::Header| h.name == "connection" && h.value == b"close";
                 self.is_last = head.headers.iter().any(closes);
-                let is_length =
-                    |h: &&httparse::Header| h.name.eq_ignore_ascii_case("content-length");
-                let length = head.headers.iter().find(is_length);
-                let length = length.map(|h| String::from_utf8_lossy(h.value).parse::<usize>());
+                let number = |name: &str| {
+                    let found = head.headers.iter().find(|h| h.name.eq_ignore_ascii_case(name));
+                    found.map(|h| String::from_utf8_lossy(h.value).parse::<usize>())
+                };
+                self.leader = number("tidewater-leader").and_then(Result::ok).map(|id| id as u64);
+                let length = number("content-length");
                 break (head.code.unwrap_or(0), start, length.transpose()?);
             }
         };
@@ -220,6 +225,13 @@ impl Pool {
         on_reply: impl FnOnce(Result<(u16, &[u8]), Failure>) -> T,
     ) -> T {
         self.post_with_key(path, None, body, on_reply).await
+    }
+
+    /// The node that ran this request, if it succeeded.
+    pub async fn leader_of(&self, path: std::fmt::Arguments<'_>, body: &[u8]) -> Option<u64> {
+        let has_run = self.post(path, body, |reply| matches!(reply, Ok((200, _)))).await;
+        // Its connection has just been put back.
+        self.idle.borrow().last()?.leader.filter(|_| has_run)
     }
 
     pub async fn post_with_key<T>(

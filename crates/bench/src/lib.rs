@@ -21,6 +21,7 @@ mod nodes;
 mod orm;
 mod pasts;
 mod paths;
+mod phases;
 mod postgres;
 mod postgres_servers;
 mod postgres_values;
@@ -38,6 +39,7 @@ use clients::ClientKind;
 use cores::Cores;
 use fleet::Fleet;
 use measure::{Driver, Measurement};
+use phases::timed;
 use postgres::Postgres;
 use serde::Serialize;
 use std::path::PathBuf;
@@ -241,7 +243,7 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     if options.load_only {
         let target = Tidewater::start(options, options.secure_setup(cores), seed)?;
         options.load(&target, options.fleet(seed), seed)?;
-        return target.lag_seconds().map(|_| ExitCode::SUCCESS);
+        return timed("the lake's catching up", || target.lag_seconds()).map(|_| ExitCode::SUCCESS);
     }
     if options.peer_only {
         let peer = options.measure_postgres(seed, cores, &Measurement::default())?;
@@ -367,7 +369,7 @@ impl Options {
         let verb = if self.loaded { "Reading" } else { "Loading" };
         eprintln!("{verb} {} databases of Tidewater, with seed {seed}", fleet.databases());
         let wrong = match self.loaded {
-            true => target.adopt_homes(fleet, threads)?,
+            true => timed("reading the homes", || target.adopt_homes(fleet, threads))?,
             false => target.load(fleet, threads).map(|()| 0)?,
         };
         if let Some(kilobytes) = self.evacuate {

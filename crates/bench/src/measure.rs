@@ -5,6 +5,7 @@ use crate::costs::Costs;
 use crate::fleet::Fleet;
 use crate::traffic::{Load, Outcome, P99_LIMIT, Stop, Tally, Target, offer};
 use anyhow::{Result, ensure};
+use hdrhistogram::Histogram;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -12,6 +13,8 @@ use std::time::{Duration, Instant};
 const LAG_SECONDS: f64 = 30.0;
 const FIRST_RATE: f64 = 1000.0;
 const LEAST_RATE: f64 = 100.0;
+/// Each time in a run's spread of latencies is this many times the last.
+const SPREAD_STEP: f64 = 1.1;
 const TRIAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -51,6 +54,11 @@ pub struct Measurement {
     pub past_wrong: u64,
     pub refused: u64,
     pub unknown: u64,
+    /// How often each kind of failure came, with an example.
+    pub failures: Vec<(u64, String)>,
+    /// How many requests took up to each time, and longer than the one before. Generators' add up.
+    pub write_micros: Vec<(u64, u64)>,
+    pub read_micros: Vec<(u64, u64)>,
     /// Why the releases, the reads of the past or the watch on the lag broke off.
     pub errors: Vec<String>,
     pub within_limits: bool,
@@ -206,7 +214,9 @@ impl<T: Target> Driver<'_, T> {
                 run.costs
             );
         }
-        total.first_failure.inspect(|failure| eprintln!("    such as {failure}"));
+        total.print_failures();
+        (run.write_micros, run.read_micros) = (spread(&total.writes), spread(&total.reads));
+        run.failures = total.failures.into_values().collect();
         Ok(run)
     }
 }
@@ -240,6 +250,12 @@ fn watch_lag(target: &impl Target, stop: &Stop) -> Result<f64> {
         worst = worst.max(target.lag_seconds().or_else(silence)?);
     }
     Ok(worst)
+}
+
+fn spread(times: &Histogram<u64>) -> Vec<(u64, u64)> {
+    let steps = times.iter_log(100, SPREAD_STEP);
+    let steps = steps.map(|it| (it.value_iterated_to(), it.count_since_last_iteration()));
+    steps.filter(|(_, count)| *count > 0).collect()
 }
 
 pub fn summarise(tally: &Tally, seconds: f64) -> Measurement {

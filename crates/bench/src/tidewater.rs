@@ -21,6 +21,7 @@ use crate::fleet::{Answer, Failure, Fleet, Request};
 use crate::http::{Endpoint, Pool};
 use crate::nodes::{Nodes, Setup};
 use crate::orm::Dialect;
+use crate::phases::timed;
 use crate::rows::migration;
 use crate::table::Table;
 use crate::traffic::{self, PastReads, Stop, Target, Traffic, on_threads};
@@ -55,6 +56,7 @@ pub struct Tidewater {
     admin: Client,
     app: String,
     layout: Arc<Layout>,
+    creates_at_once: usize,
     /// Those that send the traffic, unless a comparison names others.
     clients: ClientKind,
     app_servers: AppServers,
@@ -163,6 +165,12 @@ impl Tidewater {
                 edges.push((text("region"), endpoint));
             }
         }
+        let clients = options.clients();
+        let edges = if clients == ClientKind::Stock && options.compare.variants.is_empty() {
+            edges
+        } else {
+            with_ids(&admin, edges)?
+        };
         let mut regions = std::collections::BTreeMap::<String, Vec<_>>::new();
         for (region, edge) in edges.iter().cloned() {
             if options.only.is_empty() || options.only.contains(&region) {
@@ -171,12 +179,6 @@ impl Tidewater {
         }
         let first = regions.values().next().context("the cluster has no edges in those regions")?;
         let shunned = first.iter().map(|_| AtomicBool::default()).collect();
-        let clients = options.clients();
-        let edges = if clients == ClientKind::Stock && options.compare.variants.is_empty() {
-            edges
-        } else {
-            with_ids(&admin, edges)?
-        };
         let app_servers =
             AppServers { databases: options.size().0, edges, leaders: Default::default() };
         let layout = Layout {
@@ -187,16 +189,25 @@ impl Tidewater {
             shunned,
         };
         let (app, layout) = (options.app.clone(), Arc::new(layout));
-        Ok(Self { own, secure, admin, app, layout, clients, app_servers })
+        // A generator for some regions is one of many, whose creates all queue at the one catalog.
+        let creates_at_once = if options.only.is_empty() { CREATES_AT_ONCE } else { 1 };
+        Ok(Self { own, secure, admin, app, layout, creates_at_once, clients, app_servers })
     }
 
     pub fn load(&self, fleet: &Fleet, threads: usize) -> Result<()> {
         if fleet.is_app() {
             let mut missing = newest_version(&self.admin, &self.app)? + 1..=app::FIRST_VERSION;
-            missing.try_for_each(|version| self.release(fleet, version))?;
+            if !missing.is_empty() {
+                timed("publishing", || missing.try_for_each(|it| self.release(fleet, it)))?;
+            }
         } else {
             self.admin.persistently(|admin| admin.publish(&self.app, 1, &migration()))?;
         }
+        timed("creating", || self.create(fleet))?;
+        timed("filling", || self.fill(fleet, threads))
+    }
+
+    fn create(&self, fleet: &Fleet) -> Result<()> {
         let describe = |db| {
             let region = &self.layout.regions[self.layout.region_of(db)].0;
             json!({"name": format!("{}-{db}", self.layout.prefix), "region": region, "app": self.app})
@@ -208,10 +219,14 @@ impl Tidewater {
                 .try_for_each(|batch| self.admin.persistently(|admin| admin.create_all(batch)))
         };
         std::thread::scope(|scope| {
-            let shares = all.chunks(all.len().div_ceil(CREATES_AT_ONCE));
+            let shares = all.chunks(all.len().div_ceil(self.creates_at_once));
             let creating: Vec<_> = shares.map(|share| scope.spawn(|| create(share))).collect();
             creating.into_iter().try_for_each(|thread| thread.join().expect("a creating thread"))
         })?;
+        Ok(())
+    }
+
+    fn fill(&self, fleet: &Fleet, threads: usize) -> Result<()> {
         // Ignoring rows that are there makes a load safe to repeat.
         let insert = |table: &Table| Dialect::Sqlite.insert(&table.name, table.written_columns());
         let inserts = fleet.rows.tables.iter().map(insert);
@@ -245,8 +260,9 @@ impl Tidewater {
     /// Has our own cluster compact the preload now, and not half a minute into a run.
     pub fn digest(&self) -> Result<()> {
         if self.own.is_some() || self.secure.is_some() {
-            self.lag_seconds()?;
-            self.admin.persistently(|admin| admin.post("/v1/lake/compact", json!({})))?;
+            timed("the lake's catching up", || self.lag_seconds())?;
+            let compact = |admin: &Client| admin.post("/v1/lake/compact", json!({}));
+            timed("compacting", || self.admin.persistently(compact))?;
         }
         Ok(())
     }

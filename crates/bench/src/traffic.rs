@@ -29,6 +29,10 @@ const WARM_UP_SECONDS: u64 = 15;
 /// With `--start-at`, each rate's traffic begins this long after the last one's was due to end.
 const BETWEEN_RATES: Duration = Duration::from_secs(5);
 
+/// A tally keeps this many kinds of failure apart, by this many of their first words.
+const KINDS_OF_FAILURE: usize = 20;
+const TELLING_WORDS: usize = 12;
+
 /// The p99 of writes, and that of reads, must be within this.
 pub const P99_LIMIT: Duration = Duration::from_millis(10);
 
@@ -207,14 +211,15 @@ pub struct Tally {
     pub refused: u64,
     pub unknown: u64,
     pub wrong: u64,
-    pub first_failure: Option<String>,
+    /// How often each kind of failure came, with the first one's message.
+    pub failures: BTreeMap<String, (u64, String)>,
 }
 
 impl Default for Tally {
     fn default() -> Self {
         let empty = || Histogram::new(2).expect("a valid precision");
         let (writes, reads) = (empty(), empty());
-        Self { writes, reads, refused: 0, unknown: 0, wrong: 0, first_failure: None }
+        Self { writes, reads, refused: 0, unknown: 0, wrong: 0, failures: BTreeMap::new() }
     }
 }
 
@@ -229,7 +234,24 @@ impl Tally {
         self.refused += other.refused;
         self.unknown += other.unknown;
         self.wrong += other.wrong;
-        self.first_failure = self.first_failure.take().or_else(|| other.first_failure.clone());
+        other.failures.values().for_each(|(count, message)| self.fail(*count, message));
+    }
+
+    /// Messages that start alike but for their numbers are of one kind.
+    fn fail(&mut self, count: u64, message: &str) {
+        let words =
+            message.split(' ').filter(|word| !word.contains(|it: char| it.is_ascii_digit()));
+        let mut kind = words.take(TELLING_WORDS).collect::<Vec<_>>().join(" ");
+        if self.failures.len() >= KINDS_OF_FAILURE && !self.failures.contains_key(&kind) {
+            kind.clear();
+        }
+        self.failures.entry(kind).or_insert_with(|| (0, message.into())).0 += count;
+    }
+
+    pub fn print_failures(&self) {
+        for (count, message) in self.failures.values() {
+            eprintln!("    {count} such as {message}");
+        }
     }
 
     pub fn note(
@@ -243,7 +265,7 @@ impl Tally {
         if !fleet.settle(request, &outcome) {
             self.wrong += 1;
             let (kind, place) = (request.kind, request.place);
-            self.first_failure = Some(format!("wrong answer to {kind:?} {place:?}: {outcome:?}"));
+            self.fail(1, &format!("wrong answer to {kind:?} {place:?}: {outcome:?}"));
         }
         let (count, message) = match outcome {
             Ok(_) if request.is_write() => return self.writes += micros,
@@ -252,7 +274,7 @@ impl Tally {
             Err(Failure::Unknown(message)) => (&mut self.unknown, message),
         };
         *count += 1;
-        self.first_failure.get_or_insert(message);
+        self.fail(1, &message);
     }
 }
 
@@ -336,7 +358,10 @@ pub fn offer<T: Target>(target: &T, fleet: &'static Fleet, load: Load) -> Result
             let (warming, measured) = tallies.split_at(warm_up.as_secs() as usize);
             seconds.resize_with(seconds.len().max(measured.len()), Tally::default);
             seconds.iter_mut().zip(measured).for_each(|(sum, tally)| sum.add(tally));
-            seconds[0].wrong += warming.iter().map(|tally| tally.wrong).sum::<u64>();
+            for tally in warming.iter().filter(|tally| tally.wrong > 0) {
+                seconds[0].wrong += tally.wrong;
+                tally.print_failures();
+            }
         }
         seconds.truncate(elapsed.as_secs() as usize + 1);
         Ok(Outcome { seconds, began, elapsed, cpu_seconds, costs, device_bytes, gave_up })
@@ -416,7 +441,7 @@ impl Sender {
         let Ok(permit) = self.in_flight.clone().try_acquire_owned() else {
             let tally = &mut tallies.borrow_mut()[place];
             tally.refused += 1;
-            tally.first_failure.get_or_insert_with(|| "the generator had too many out".into());
+            tally.fail(1, "the generator had too many requests out");
             return Ok(());
         };
         let is_write = self.random.random_bool(1.0 / (1.0 + self.load.reads_per_write));

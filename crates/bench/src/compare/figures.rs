@@ -49,9 +49,9 @@ impl Figures {
         let mut run = summarise(&tally, rounds * length.as_secs_f64());
         run.costs = costs.for_each_of(tally.answered());
         let others = turns.iter().filter(|turn| is_apart(turn.entrant));
-        let between: Vec<_> = others.map(|turn| turn.costs[entrant].of_servers()).collect();
+        let between: Vec<f64> = others.map(|turn| turn.costs[entrant].of_servers()).collect();
         let a_request = rounds / tally.answered().max(1) as f64;
-        let costs_of = |entrant| {
+        let costs_of = |entrant: usize| {
             let cost =
                 |it: &Turn| it.costs[entrant].of_servers() / it.tally.answered().max(1) as f64;
             Vec::from_iter(turns_of(entrant).map(cost))

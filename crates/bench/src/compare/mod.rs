@@ -11,7 +11,7 @@ use crate::app::surroundings::keep_files_cold;
 use crate::cores::Cores;
 use crate::fleet::Fleet;
 use crate::tidewater::Tidewater;
-use crate::traffic::{Stop, Traffic};
+use crate::traffic::{Stop, Tally, Traffic};
 use crate::{Options, measure};
 use anyhow::{Result, ensure};
 use clap::value_parser;
@@ -64,10 +64,10 @@ pub fn run(options: &Options, seed: u64) -> Result<ExitCode> {
     let (mut wrong, mut results) = (0, Vec::new());
     for &rate in &options.rate {
         let turns = measure(options, &clusters, &entrants, rate, (rounds, turn))?;
-        for tally in turns.iter().map(|turn| &turn.tally) {
-            wrong += tally.wrong;
-            tally.first_failure.iter().for_each(|failure| eprintln!("  failed: {failure}"));
-        }
+        let mut total = Tally::default();
+        turns.iter().for_each(|turn| total.add(&turn.tally));
+        total.print_failures();
+        wrong += total.wrong;
         let measured = &turns[turns.len() - rounds * entrants.len()..];
         println!("At {rate} writes a second, in {rounds} turns of {turn:?} each:");
         for (number, variant) in variants.iter().enumerate() {

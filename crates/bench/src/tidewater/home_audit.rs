@@ -3,6 +3,7 @@
 use super::{Edges, Tidewater};
 use crate::fleet::{Answer, Fleet};
 use crate::hrana;
+use crate::phases::timed;
 use crate::rows::Cell;
 use crate::table::Table;
 use anyhow::{Context, Result};
@@ -13,7 +14,7 @@ const TABLES_PER_AUDIT: usize = 8;
 impl Tidewater {
     /// Returns how many rows differ from what was acknowledged.
     pub fn audit_homes(&self, fleet: &Fleet, threads: usize) -> Result<u64> {
-        self.read_homes(fleet, threads, false)
+        timed("the homes' audit", || self.read_homes(fleet, threads, false))
     }
 
     /// Goes on from what earlier runs with this seed have left. Returns how many rows they can't have.

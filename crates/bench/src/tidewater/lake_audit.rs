@@ -3,6 +3,7 @@
 use super::Tidewater;
 use crate::app::FIRST_VERSION;
 use crate::fleet::{Fleet, Totals};
+use crate::phases::timed;
 use crate::table::{Content, Table};
 use anyhow::Result;
 use serde::Serialize;
@@ -51,6 +52,10 @@ impl LakeCheck {
 impl Tidewater {
     /// Returns how many tables' live rows or histories differ from what was acknowledged.
     pub fn audit_lake(&self, fleet: &Fleet) -> Result<u64> {
+        timed("the lake's audit", || self.check_lake(fleet))
+    }
+
+    fn check_lake(&self, fleet: &Fleet) -> Result<u64> {
         let checks = LakeCheck::all(fleet, &format!("WHERE _db LIKE '{}-%'", self.layout.prefix));
         let (at, mut wrong) = (json!(Timestamp::now().to_string()), 0);
         for LakeCheck { sql, sums, .. } in checks {

@@ -183,7 +183,7 @@ impl Tidewater {
         let of_kind =
             |kind: usize| total(&Vec::from_iter(threads.iter().map(|it| it[kind].clone())));
         let fates = [HEAVY, MIDDLING, REST].map(of_kind);
-        total(&fates).tally.first_failure.inspect(|it| eprintln!("    a failure: {it}"));
+        total(&fates).tally.print_failures();
         Ok(fates)
     }
 }

@@ -10,6 +10,7 @@ use crate::fleet::{Answer, Failure, Fleet, Request};
 use crate::hrana;
 use crate::http::{CANT_CONNECT, Pool};
 use crate::measure::{Driver, Measurement};
+use crate::phases::timed;
 use crate::traffic::{Client, Load, PastReads, Stop, Target, on_threads, warm_up};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -45,7 +46,10 @@ pub struct Recorded {
 impl<'a> Stage<'a> {
     pub fn new(cluster: &'a Tidewater, fleet: &Fleet) -> Result<Self> {
         let edges = cluster.layout.edges().count();
-        let timeline = Arc::new(Timeline::new(cluster.leaders(fleet)?, edges));
+        let timeline = Arc::new(Timeline::new(
+            timed("finding the leaders", || cluster.leaders(fleet))?,
+            edges,
+        ));
         let (end, has_begun) = Default::default();
         Ok(Self { cluster, timeline, end, has_begun, is_held: true.into() })
     }
@@ -183,9 +187,17 @@ impl Tidewater {
         let find_all = async |_| {
             let direct = self.layout.edges().map(|it| it.with_header("tidewater-forward", "never"));
             let pools: Vec<_> = direct.map(|edge| Pool::new(edge, SIDE_BY_SIDE)).collect();
+            let forwarding = self.edges(1, 4 * SIDE_BY_SIDE).await;
             let find = async |db| {
-                let deadline = Instant::now() + RETRY_FOR;
-                let nearest = self.layout.first_edge_of(self.layout.region_of(db));
+                let (deadline, region) = (Instant::now() + RETRY_FOR, self.layout.region_of(db));
+                // In a large region, asking each edge in turn would take long.
+                let path = format_args!("/db/{}-{db}/v2/pipeline", self.layout.prefix);
+                let any = &forwarding.pools[region][self.layout.pick_edge(region)];
+                let named = any.leader_of(path, &body).await;
+                if let Some(place) = self.layout.edges().position(|it| Some(it.node) == named) {
+                    return Ok(place as u16);
+                }
+                let nearest = self.layout.first_edge_of(region);
                 for (place, pool) in (0..).zip(&pools).cycle().skip(nearest) {
                     let path = format_args!("/db/{}-{db}/v2/pipeline", self.layout.prefix);
                     if pool.post(path, &body, |reply| matches!(reply, Ok((200, _)))).await {
@@ -200,7 +212,7 @@ impl Tidewater {
             };
             stream::iter(0..fleet.databases())
                 .map(find)
-                .buffered(4 * SIDE_BY_SIDE)
+                .buffered(16 * SIDE_BY_SIDE)
                 .try_collect()
                 .await
         };
