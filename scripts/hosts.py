@@ -18,8 +18,10 @@ from peak.cluster import NoAnswer, ask, committer
 from peak.generators import load, offer
 from peak.layout import prepare
 from peak.plan import Arguments
-from peak.processes import collect, cpu, restart, sample, start, stop
+from peak.processes import collect, restart, start, stop
 from peak.report import report
+from peak.sampler import cpu, sample
+from peak.table import table
 from peak.timetable import audit, run
 
 ON_EVERY_HOST = [start, load, offer, run, audit, collect, stop, restart, cpu, sample]
@@ -54,6 +56,8 @@ def add_preparing_options(step: argparse.ArgumentParser) -> None:
     option("--port", type=count, default=7700, help="a host's first port. Each node takes three")
     option("--databases", type=count, help="in all regions together (default: by --percent)")
     option("--rows", type=count, default=30, help="the mean for a database")
+    option("--edge-rate", type=count, default=1000, help="the most writes a second for an edge")
+    option("--stacks", action="store_true", help="tell computing, sending and disk apart, by perf")
     option("--seed", type=int, default=random.randrange(1 << 30))
     option("--latency", default="60-200", metavar="MS-MS", help="round trips between regions")
     option("--cold", action="store_true", help="small page caches, and nothing in the kernel's")
@@ -81,7 +85,7 @@ def add_traffic_options(step: argparse.ArgumentParser, act: Callable[[Arguments]
 def parse(words: list[str]) -> Arguments:
     parser = argparse.ArgumentParser(description=__doc__)
     steps = parser.add_subparsers(required=True)
-    for act in [prepare, *ON_EVERY_HOST, ask, committer, report]:
+    for act in [prepare, *ON_EVERY_HOST, ask, committer, report, table]:
         step = steps.add_parser(act.__name__, help=act.__doc__, description=act.__doc__)
         step.set_defaults(act=act, logs=None, name="load" if act is load else None)
         option = step.add_argument
@@ -105,9 +109,9 @@ def parse(words: list[str]) -> Arguments:
         if act is collect:
             option("--to", required=True, type=Path, help="the folder for HOST.tar.xz")
             option("--wait", type=int, default=0, metavar="SECONDS", help="at most")
-        if act is report:
+        if act in (report, table):
             option("collected", type=Path, help="a folder with every host's file from `collect`")
-            option("--name", help="only this run")
+            option("--name", required=act is table, help="only this run")
     own = words.index("--") if "--" in words else len(words)
     return parser.parse_args(words[:own], Arguments(rest=words[own + 1 :]))
 

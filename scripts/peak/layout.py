@@ -15,7 +15,7 @@ PEAK_WRITES, PEAK_DATABASES = 300_000, 2_000_000
 LARGEST_REGION = 0.15
 ROLES = ["edge", "lake", "store", "generator"]
 # Writes a second, for each of these.
-EDGE_RATE, GENERATOR_RATE, THREAD_RATE, SHARD_RATE = 1000, 4000, 750, 5000
+GENERATOR_RATE, THREAD_RATE, SHARD_RATE = 4000, 1000, 5000
 # A busier edge does more for each core. This is fitted to journal/one-region.md.
 COST_POWER = 0.65
 # Short, so that deleting replaced files is part of the run, and they don't fill the store's disk.
@@ -40,7 +40,8 @@ def prepare(args: Arguments) -> None:
     hosts, shares = read_hosts(args.hosts), region_shares(args.regions)
     rate = round(PEAK_WRITES * args.percent / 100)
     databases = args.databases or round(PEAK_DATABASES * args.percent / 100)
-    edges = place_edges(hosts["edge"], {region: it * rate for region, it in shares.items()})
+    needs = {region: share * rate / args.edge_rate for region, share in shares.items()}
+    edges = place_edges(hosts["edge"], needs)
     init = [args.program, "init", args.folder, "--port", str(args.port), "--data", "."]
     init += [f"--edge={region}={','.join(names)}" for region, names in edges.items()]
     init += [f"--lake={host.name}" for host in hosts["lake"]]
@@ -50,6 +51,7 @@ def prepare(args: Arguments) -> None:
     nodes = adjust_settings(args, rate, databases)["node"]
     generators = place_generators(hosts["generator"], shares, rate, databases, args.seed)
     plan = {"rate": rate, "rows": args.rows, "cold": args.cold, "generators": generators}
+    plan |= {"stacks": args.stacks, "longest_trip_ms": int(args.latency.rpartition("-")[2])}
     plan |= choose_victims(nodes, hosts["edge"], list(shares))
     (args.folder / "plan.json").write_text(json.dumps(plan, indent=2))
     shutil.copy(shutil.which(args.program) or args.program, args.folder / "tidewater")
@@ -96,14 +98,14 @@ def least_busy(hosts: list[Host], cost: float) -> Host:
     return host
 
 
-def place_edges(hosts: list[Host], rates: dict[str, float]) -> dict[str, list[str]]:
-    """Each region's hosts. Edges share a host only if their regions differ."""
-    counts = {it: min(max(math.ceil(rates[it] / EDGE_RATE), 3), len(hosts)) for it in rates}
-    for region in sorted(rates, key=lambda it: -rates[it] / counts[it]):
-        cost = (rates[region] / counts[region] / EDGE_RATE) ** COST_POWER
+def place_edges(hosts: list[Host], needs: dict[str, float]) -> dict[str, list[str]]:
+    """Each region's hosts, given the edges that it would fill. It has at most one on a host."""
+    counts = {it: min(max(math.ceil(needs[it]), 3), len(hosts)) for it in needs}
+    for region in sorted(needs, key=lambda it: -needs[it] / counts[it]):
+        cost = (needs[region] / counts[region]) ** COST_POWER
         for _ in range(counts[region]):
             least_busy([it for it in hosts if region not in it.regions], cost).regions += [region]
-    return {region: [it.name for it in hosts if region in it.regions] for region in rates}
+    return {region: [it.name for it in hosts if region in it.regions] for region in needs}
 
 
 def place_generators(

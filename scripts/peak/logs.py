@@ -1,7 +1,7 @@
 """Reads the logs that `collect` has packed, and finds in them the faults and the use of CPU."""
 
 import tarfile
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
@@ -36,7 +36,9 @@ class Use:
 class Logs:
     def __init__(self, folder: Path, collected: Path) -> None:
         self.plan, self.nodes = read_plan(folder), {it["name"]: it for it in nodes_of(folder)}
-        self.samples: dict[str, list[Json]] = {}
+        # What the sampler has noted, by its kind and then by host.
+        self.noted: dict[str, dict[str, list[Json]]] = defaultdict(dict)
+        self.samples = self.noted["cpu"]
         self.all_events: list[Json] = []
         # For each run, what the generator with each seed has printed.
         self.runs: dict[str, dict[int, str]] = defaultdict(dict)
@@ -48,16 +50,61 @@ class Logs:
         self.all_events.sort(key=lambda it: it["at"])
 
     def add(self, path: Path, text: str) -> None:
-        if path.name == "cpu.jsonl":
-            self.samples[path.parent.name] = json_lines(text)
-        elif path.name == "events.jsonl":
+        if path.name == "events.jsonl":
             self.all_events += json_lines(text)
+        elif path.suffix == ".jsonl":
+            self.noted[path.stem][path.parent.name] = json_lines(text)
         elif path.suffix == ".run":
             name, _, seed = path.stem.rpartition(".")
             self.runs[name][int(seed)] = text
 
     def events(self, event: str, run: str | None = None) -> list[Json]:
         return [it for it in self.all_events if it["event"] == event and it.get("run") == run]
+
+    def hosts(self, role: str) -> set[str]:
+        nodes = [it for it in self.nodes.values() if it["role"] == role]
+        return {it["host"] for it in (self.plan["generators"] if role == "generator" else nodes)}
+
+    def cores(self, role: str) -> int:
+        sizes, hosts = {it["host"]: it["cores"] for it in self.events("machine")}, self.hosts(role)
+        return max(int(sum(cores for host, cores in sizes.items() if host in hosts)), 1)
+
+    def databases_by_host(self) -> dict[str, float]:
+        """A region's are taken to be spread evenly over its edges."""
+        edges = [it for it in self.nodes.values() if it["role"] == "edge"]
+        counts, sizes = Counter(it["region"] for it in edges), Counter[str]()
+        for generator in self.plan["generators"]:
+            sizes[generator["region"]] += generator["databases"]
+        hosts: dict[str, float] = defaultdict(float)
+        for edge in edges:
+            hosts[edge["host"]] += sizes[edge["region"]] / counts[edge["region"]]
+        return hosts
+
+    def within(self, kind: str, host: str, began: float, ended: float) -> list[Json]:
+        return [it for it in self.noted[kind].get(host, []) if began <= it["at"] <= ended]
+
+    def around(self, host: str, began: float, ended: float) -> tuple[Json, Json] | None:
+        """The samples at the two ends of a span, which may be shorter than their gap."""
+        samples = self.within("cpu", host, began - 1, ended + 1)
+        return (samples[0], samples[-1]) if samples[1:] else None
+
+    def rates(self, host: str, began: float, ended: float) -> dict[str, float]:
+        """How fast each of a machine's counts rose."""
+        first, last = self.around(host, began, ended) or ({}, {"machine": {}})
+        rises = ((name, it - first["machine"][name]) for name, it in last["machine"].items())
+        return {name: rise / (last["at"] - first["at"]) for name, rise in rises}
+
+    def threads(self, began: float, ended: float) -> dict[str, float]:
+        """The share of a core that each thread of each process has used."""
+        shares: dict[str, float] = {}
+        for first, last in filter(None, (self.around(it, began, ended) for it in self.samples)):
+            for process, now in last["processes"].items():
+                before = first["processes"].get(process, {}).get("threads", {})
+                for thread, (ran, _) in now["threads"].items():
+                    share = (ran - before.get(thread, [0])[0]) / (last["at"] - first["at"])
+                    name = f"`{thread.rpartition(' ')[0]}` of {process}"
+                    shares[name] = max(shares.get(name, 0), share)
+        return shares
 
     def faults(self, run: str, began: float, ended: float) -> list[Fault]:
         faults = [it for host in self.samples for it in self.outages(host)]
@@ -70,7 +117,7 @@ class Logs:
     def outages(self, host: str) -> list[Fault]:
         """A node was down between the last sample of one process and the first of the next."""
         ends = {(it["name"], it["pid"]): it for it in self.events("ended")}
-        samples, faults = self.samples[host], []
+        samples, faults = self.samples.get(host, []), []
         for name in (name for name, node in self.nodes.items() if node["host"] == host):
             seen = [it for it in samples if name in it["processes"]]
             lives = [(it["at"], it["processes"][name]["pid"]) for it in seen]
@@ -89,7 +136,8 @@ class Logs:
             within, use = [it for it in samples if began <= it["at"] <= ended], Use()
             for earlier, later in pairwise(within):
                 seconds = within[-1]["at"] - within[0]["at"]
-                use.machine_cores += max(later["machine_cpu"] - earlier["machine_cpu"], 0) / seconds
+                busy = (later["machine"][it] - earlier["machine"][it] for it in ("user", "kernel"))
+                use.machine_cores += max(sum(busy), 0) / seconds
                 use.free_mb = min(use.free_mb, later["free_mb"])
                 for name, now in later["processes"].items():
                     if now["role"] == role:

@@ -4,7 +4,6 @@ import contextlib
 import io
 import json
 import os
-import resource
 import shutil
 import signal
 import subprocess
@@ -14,9 +13,8 @@ import time
 from pathlib import Path
 from typing import Any
 
-from .plan import Arguments, Json, nodes_of, read_plan
+from .plan import Arguments, Json, nodes_of
 
-TICKS = os.sysconf("SC_CLK_TCK")
 SAMPLER, TIMETABLE, GENERATOR = "sampler", "timetable", "generator"
 # Of each log that only people read, this much of its start and of its end is collected.
 KEPT_BYTES = 256 << 10
@@ -114,55 +112,6 @@ def restart(args: Arguments) -> None:
         if args.empty and node["role"] == "edge":
             shutil.rmtree(args.data / node["name"])
     start(args)
-
-
-def usage(args: Arguments, nodes: list[Json]) -> Json:
-    """CPU is in seconds so far. The machine's includes its network's."""
-    roles = {node["name"]: node["role"] for node in nodes}
-    roles |= {it.stem: GENERATOR for it in args.logs.glob(f"{GENERATOR}-*.pid")}
-    processes = {}
-    for name, role in roles.items():
-        with contextlib.suppress(OSError):
-            if pid := running(args.logs, name):
-                stat = stat_of(pid)
-                processes[name] = {
-                    "role": role,
-                    "pid": pid,
-                    "cpu": (int(stat[11]) + int(stat[12])) / TICKS,
-                    "memory_mb": int(stat[21]) * resource.getpagesize() // 1_000_000,
-                }
-    user, nice, system, _, _, *interrupts = Path("/proc/stat").read_text().split()[1:8]
-    return {
-        "at": time.time(),
-        "machine_cpu": sum(map(int, [user, nice, system, *interrupts])) / TICKS,
-        "free_mb": shutil.disk_usage(args.data).free // 1_000_000,
-        "processes": processes,
-    }
-
-
-def cpu(args: Arguments) -> None:
-    """Prints the CPU seconds and the memory of this host's nodes and generators."""
-    print(json.dumps(usage(args, nodes_here(args))))
-
-
-def sample(args: Arguments) -> None:
-    """Notes this host's CPU each second, until `stop`. `start` runs it."""
-    nodes, is_cold = nodes_here(args), read_plan(args.folder)["cold"]
-    with open(args.logs / "cpu.jsonl", "a", buffering=1) as log:
-        while args.logs.exists():
-            print(json.dumps(usage(args, nodes)), file=log)
-            for node in nodes:
-                if is_cold and node["role"] == "edge":
-                    forget(args.data / node["name"])
-            time.sleep(1 - time.time() % 1)
-
-
-def forget(folder: Path) -> None:
-    """Drops its files from the kernel's cache. A running edge may delete any at any moment."""
-    for parent, _, names in os.walk(folder):
-        for name in names:
-            with contextlib.suppress(OSError), open(Path(parent, name)) as file:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def collect(args: Arguments) -> None:

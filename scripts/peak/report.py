@@ -105,6 +105,9 @@ class Report:
         )
         failed = self.total("refused") + self.total("unknown")
         yield f"{failed} requests failed. The last generator began {late - self.began:.0f} s late"
+        failures = [(*kind, it["region"]) for it in self.generators for kind in it["failures"]]
+        for count, example, region in sorted(failures, reverse=True)[:MOST_LISTED]:
+            yield f"{count} in {region}, such as {example[:200]}"
 
     def latency(self) -> Iterator[str]:
         yield f"writes, ms: p50 {self.pair('ack_p50_ms')}, p99 {self.pair('ack_p99_ms')}"
