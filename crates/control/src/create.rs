@@ -51,19 +51,20 @@ impl Wanted {
 
 /// Deals the new names round each region's open groups, from a random start.
 const TAKE_NAMES: &str = "
-    WITH open AS MATERIALIZED (
-        SELECT id, region, row_number() OVER region - 1 AS place, count(*) OVER region AS places
-        FROM groups WHERE state = 'open' AND {inside} WINDOW region AS (PARTITION BY region)
-    ), wanted AS MATERIALIZED (
+    WITH wanted AS MATERIALIZED (
         SELECT value->>0 AS name, value->>1 AS region, value->>2 AS app,
             ?4 + row_number() OVER (PARTITION BY value->>1) AS turn
         FROM json_each(?1)
+    ), open AS MATERIALIZED (
+        SELECT region, json_group_array(id) AS ids, count(*) AS places FROM groups
+        WHERE state = 'open' AND region IN (SELECT region FROM wanted) AND {inside} GROUP BY region
     )
     INSERT INTO databases (id, name, app, first_home, home, state, hidden, since)
     SELECT max(?5, (SELECT max(id) FROM databases)) + row_number() OVER (ORDER BY wanted.name),
-        wanted.name, apps.id, open.id, open.id, 'creating', ?2, iif(?2, {clock}, ?3)
+        wanted.name, apps.id, ids->>(turn % places), ids->>(turn % places), 'creating', ?2,
+        iif(?2, {clock}, ?3)
     FROM wanted
-    JOIN open ON open.region = wanted.region AND open.place = wanted.turn % open.places
+    JOIN open ON open.region = wanted.region
     LEFT JOIN apps ON apps.name = wanted.app
     WHERE (wanted.app IS NULL OR apps.id IS NOT NULL) AND NOT EXISTS (
         SELECT 1 FROM databases WHERE name = wanted.name AND state != 'deleted')
