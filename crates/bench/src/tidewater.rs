@@ -42,8 +42,10 @@ use tidewater_model::Timestamp;
 /// carry 200,000 requests a second that each take 10 ms.
 const CONNECTIONS: usize = 2048;
 const WARM_CONNECTIONS: usize = 48;
-const DATABASES_PER_CREATE: usize = 1000;
-const CREATES_AT_ONCE: usize = 8;
+/// How many creates are out at once, and how many databases each makes.
+const CREATES: (usize, usize) = (8, 1000);
+/// A generator for some regions is one of many, whose creates all queue at the one catalog.
+const CREATES_AMONG_MANY: (usize, usize) = (1, 400);
 const ROWS_PER_LOAD: usize = 200;
 /// Loads and audits in flight for each edge.
 const SIDE_BY_SIDE: usize = 8;
@@ -56,7 +58,7 @@ pub struct Tidewater {
     admin: Client,
     app: String,
     layout: Arc<Layout>,
-    creates_at_once: usize,
+    creates: (usize, usize),
     /// Those that send the traffic, unless a comparison names others.
     clients: ClientKind,
     app_servers: AppServers,
@@ -189,9 +191,8 @@ impl Tidewater {
             shunned,
         };
         let (app, layout) = (options.app.clone(), Arc::new(layout));
-        // A generator for some regions is one of many, whose creates all queue at the one catalog.
-        let creates_at_once = if options.only.is_empty() { CREATES_AT_ONCE } else { 1 };
-        Ok(Self { own, secure, admin, app, layout, creates_at_once, clients, app_servers })
+        let creates = if options.only.is_empty() { CREATES } else { CREATES_AMONG_MANY };
+        Ok(Self { own, secure, admin, app, layout, creates, clients, app_servers })
     }
 
     pub fn load(&self, fleet: &Fleet, threads: usize) -> Result<()> {
@@ -213,13 +214,14 @@ impl Tidewater {
             json!({"name": format!("{}-{db}", self.layout.prefix), "region": region, "app": self.app})
         };
         let all: Vec<_> = (0..fleet.databases()).map(describe).collect();
+        let (at_once, in_each) = self.creates;
         let create = |share: &[serde_json::Value]| {
             share
-                .chunks(DATABASES_PER_CREATE)
+                .chunks(in_each)
                 .try_for_each(|batch| self.admin.persistently(|admin| admin.create_all(batch)))
         };
         std::thread::scope(|scope| {
-            let shares = all.chunks(all.len().div_ceil(self.creates_at_once));
+            let shares = all.chunks(all.len().div_ceil(at_once));
             let creating: Vec<_> = shares.map(|share| scope.spawn(|| create(share))).collect();
             creating.into_iter().try_for_each(|thread| thread.join().expect("a creating thread"))
         })?;
