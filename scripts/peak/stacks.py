@@ -19,7 +19,7 @@ HEAD = re.compile(r"^\s*(.*?)\s+(-?\d+)\s+(\d+)\.\d+:")
 def follow_stacks(logs: Path, own_processes: Callable[[], set[int | None]]) -> None:
     """Notes how many samples of each window found which work, and our commonest functions."""
     record = ["perf", "record", "-q", "-a", "-e", "cpu-clock", "-F", str(SAMPLES_A_SECOND)]
-    record += ["-g", "--kernel-callchains", "-k", "monotonic", "-m", "8", "-o", "-"]
+    record += ["-g", "-k", "monotonic", "-m", "8", "-o", "-"]
     # Both end when their pipes break, as this process goes.
     recording = subprocess.Popen(record, stdout=subprocess.PIPE)
     script = ["perf", "script", "-i", "-", "-F", "comm,pid,time,ip,sym", "--no-inline"]
