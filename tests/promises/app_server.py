@@ -5,9 +5,11 @@ It uses the app's databases beside all the other actors. It also keeps the ledge
 
 from __future__ import annotations
 
+import shutil
+
 import model
 import users
-from harness import Json
+from harness import CHECKOUT, Json
 from node_process import NodeProcess
 from world import NO_REPLY, REGIONS, Client, Database, World, micros
 
@@ -17,7 +19,11 @@ PATIENCE = 80  # seconds, which is longer than the package's repeats and any one
 class AppServer:
     def __init__(self, world: World) -> None:
         edges = [world.nodes[it]["url"].rstrip("/") for it in world.named(REGIONS[0])]
-        self.node = NodeProcess(world, "app_server", str(world.options.package.resolve()), *edges)
+        # The package's own client imports `@libsql/client`, so it needs that beside it.
+        package = world.cluster.folder / "package"
+        shutil.copytree(world.options.package, package, ignore=lambda *_: ["node_modules"])
+        (package / "node_modules").symlink_to(CHECKOUT / "tests/clients/node_modules")
+        self.node = NodeProcess(world, "app_server", str(package), *edges)
 
     def run(self, c: Client, db: Database, version: int | None, order: Json) -> Json:
         path = f"{db.name}/" + (f"schema/{version}/" if version else "")
