@@ -13,7 +13,7 @@ from collections import defaultdict
 from harness import Json
 from judge_homes import may_be_lost, slack, whole
 from truth import Floor, Record, Truth
-from world import NO_REPLY
+from world import NO_REPLY, is_ok
 
 READS = {
     "read": ("P3 P6", "a read through the package has the rows of a moment in its call"),
@@ -86,8 +86,15 @@ def has_rows(t: Truth, line: Json, record: Record, window: list[Record]) -> bool
 
 
 def replicas(t: Truth) -> None:
+    crashed = set()  # The manual says that these must sync again until that succeeds.
     for line in t.of("replica"):
-        is_explained = re.search(f"{BROKEN_LINK}|{HIDDEN_REFUSAL}", line.get("message", ""))
+        message, file = line.get("message", ""), line["file"]
+        if message == "killed":
+            crashed.add(file)
+        elif is_ok(line):
+            crashed.discard(file)
+        is_explained = bool(re.search(f"{BROKEN_LINK}|{HIDDEN_REFUSAL}", message))
+        is_explained |= "WalConflict" in message and file in crashed
         rule = "a replica fails only by an edge's error or a broken link"
         t.check("Y3 E2", rule, line["status"] != NO_REPLY or is_explained, line)
     for line in t.of("caught-up"):
