@@ -14,6 +14,9 @@ pub struct Config {
     pub buffer_bytes: u64,
     pub page_cache_bytes: u64,
     pub idempotency_key_life: Duration,
+    /// How many calls begin in one burst. Raft's messages and the sockets are served between bursts, and
+    /// a write needs about ten, so this sets how long a light database waits on a full edge.
+    pub burst_calls: usize,
     /// Writes are refused while less than this is free, so that a checkpoint still fits.
     pub disk_reserve_bytes: u64,
     /// A checkpoint starts once this much has been applied since the last one.
@@ -54,6 +57,7 @@ impl Config {
             buffer_bytes: 1 << 30,
             page_cache_bytes: 1 << 30,
             idempotency_key_life: limits::IDEMPOTENCY_KEY_LIFE,
+            burst_calls: 48,
             disk_reserve_bytes: 512 << 20,
             checkpoint_bytes: 256 << 20,
             most_unwritten_bytes: 448 << 20,

@@ -11,6 +11,7 @@ use crate::home::Home;
 use crate::leader::Call;
 use crate::pages::Eviction;
 use crate::purge::Purging;
+use crate::queue::Queue;
 use crate::reliability::Reliability;
 use crate::replica::{GroupKey, Replica};
 use crate::staged::Staged;
@@ -47,11 +48,11 @@ pub struct Core {
     pub(crate) checkpointer: Checkpointer,
     pub(crate) eviction: Eviction,
     pub(crate) purging: Purging,
+    pub(crate) queue: Queue,
     /// Away while it writes.
     log_writer: Option<LogWriter>,
     local: LocalGroups,
     reliability: Reliability,
-    holds_syncs: bool,
     next_upkeep: Duration,
     next_sweep: Duration,
     /// `None` while the disk's free space is being measured.
@@ -90,11 +91,11 @@ impl Core {
             slow_requests: 0,
             sending_groups: 0,
             callers: Default::default(),
-            loans: None,
             applied_bytes: 0,
             large_bytes: 0,
             upgrade_memory: UpgradeMemory::new(&config),
             wants_checkpoint: false,
+            wants_burst: false,
             replicas_going_aside: 0,
             on_their_way: Vec::new(),
             last_set_aside: BTreeMap::new(),
@@ -112,10 +113,10 @@ impl Core {
             checkpointer: Checkpointer::new(now.steady),
             eviction: Eviction::default(),
             purging,
+            queue: Queue::new(),
             log_writer: Some(log_writer),
             local: LocalGroups::default(),
             reliability: Reliability::default(),
-            holds_syncs: false,
             next_upkeep: now.steady,
             next_sweep: now.steady + SWEEP_EVERY,
             next_measure: Some(now.steady),
@@ -139,14 +140,8 @@ impl Core {
         self.env.config.lakes = lakes;
     }
 
-    /// While set, the log is written only through [`Core::take_sync`], so that each sync can serve
-    /// more writes. Those wait longer: nothing is acknowledged before its sync.
-    pub fn hold_syncs(&mut self, holds: bool) {
-        self.holds_syncs = holds;
-    }
-
     /// The job that writes and syncs what the log has gathered, unless one is out.
-    pub fn take_sync(&mut self) -> Option<Job> {
+    fn take_sync(&mut self) -> Option<Job> {
         if self.env.replicas_going_aside > 0 {
             return None;
         }
@@ -186,22 +181,15 @@ impl Core {
     /// The [`Now::steady`] by which `tick` and `take_outputs` must be called again.
     pub fn deadline(&self) -> Duration {
         let now = self.env.now.steady;
+        if self.env.wants_burst || !self.queue.is_empty() {
+            return now;
+        }
         let is_throttled = self.groups.values().any(|group| group.is_throttled(now));
         let pace = if is_throttled { now + PACE } else { Duration::MAX };
         self.env.raft.deadline().min(self.next_upkeep).min(pace).min(self.env.clock.deadline())
     }
 
-    /// Draws what these calls will read first into the CPU's cache, and changes nothing. A call
-    /// that runs alone waits for memory a dozen times in a row. Here, all of them wait together.
-    pub fn warm<'a>(&self, calls: impl Iterator<Item = (GroupId, &'a GroupCall)>) {
-        let view = |(group, call): (_, &_)| match call {
-            GroupCall::Sql { db, .. } => self.groups.get(&group)?.leader()?.warm(*db),
-            _ => None,
-        };
-        let views: Vec<_> = calls.filter_map(view).collect();
-        views.iter().for_each(|view| view.warm_first_pages());
-    }
-
+    /// Begins a call at once, ahead of any that [are queued](Core::queue_call).
     pub fn group_call(&mut self, id: CallId, from: NodeId, group: GroupId, what: GroupCall) {
         let confirmed = match what {
             GroupCall::Sql { witness: Some(term), .. } => {
@@ -333,7 +321,9 @@ impl Core {
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {
+        self.env.wants_burst = false;
         self.env.release_held_replies();
+        self.begin_queued_calls();
         if self.env.now.steady >= self.next_upkeep {
             self.next_upkeep = self.env.now.steady + UPKEEP_EVERY;
             self.upkeep();
@@ -349,19 +339,12 @@ impl Core {
                 break;
             }
         }
-        if !self.holds_syncs {
-            let sync = self.take_sync();
-            self.env.outputs.extend(sync.map(Output::Job));
-        }
+        let sync = self.take_sync();
+        self.env.outputs.extend(sync.map(Output::Job));
         self.env.room.buffered = self.groups.values().map(Group::buffered_bytes).sum();
         self.shrink_caches();
         self.env.start_recalls();
         self.groups.values_mut().for_each(|group| group.show(&self.env, &self.local));
-        self.take_ready_outputs()
-    }
-
-    /// The outputs so far of a burst that goes on. It proposes nothing, and sends nothing for Raft.
-    pub fn take_ready_outputs(&mut self) -> Vec<Output> {
         std::mem::take(&mut self.env.outputs)
     }
 

@@ -5,7 +5,6 @@ use crate::callers::Callers;
 use crate::clock::Clock;
 use crate::core::Core;
 use crate::group::Group;
-use crate::home::Loan;
 use crate::replica::GroupKey;
 use crate::upgrade_memory::UpgradeMemory;
 use crate::{Config, PeerMessage, Read};
@@ -57,8 +56,6 @@ pub enum JobKind {
     Any,
     /// SQL that has already run for longer than its share, and should yield to everything else.
     Slow,
-    /// Short SQL, from [`Core::lend`]. The thread that asked runs it at once, while others use the core.
-    Caller,
 }
 
 /// Work that may block.
@@ -111,8 +108,6 @@ pub(crate) struct Env {
     /// How many of the node's groups had databases leaving at the last upkeep.
     pub sending_groups: usize,
     pub callers: Callers,
-    /// While [`Core::lend`] is gathering them.
-    pub loans: Option<Vec<Loan>>,
     /// Bytes of log that are applied, and stay in memory until a checkpoint has written them. What
     /// is held twice counts twice, unless it is in `large_bytes`.
     pub applied_bytes: u64,
@@ -121,6 +116,8 @@ pub(crate) struct Env {
     pub upgrade_memory: UpgradeMemory,
     /// Whether something is waiting for a checkpoint.
     pub wants_checkpoint: bool,
+    /// Whether calls may go on, for a reason that came after the last burst had ended.
+    pub wants_burst: bool,
     /// The shared log waits for these, as it has their last entries.
     pub replicas_going_aside: usize,
     pub outputs: Vec<Output>,

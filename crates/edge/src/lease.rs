@@ -16,7 +16,7 @@ pub const NO_LEASE: &str = "the home has no lease, as it has not heard lately fr
      catalog that it is not written off: see `tidewater status`";
 
 impl Env {
-    fn lease_time(&self) -> Duration {
+    pub fn lease_time(&self) -> Duration {
         self.now.steady + self.boot_clock_ahead_by
     }
 

@@ -25,6 +25,7 @@ mod creation;
 mod earlier;
 mod entry;
 mod env;
+mod fair_queue;
 mod files;
 mod fitness;
 #[cfg(test)]
@@ -43,6 +44,7 @@ mod packs;
 mod pages;
 mod peer;
 mod purge;
+mod queue;
 mod read;
 mod reliability;
 mod repair;

@@ -194,7 +194,6 @@ impl RunOptions {
             options.extend(small.into_iter().chain([&*key_life]).flat_map(|it| ["--set", it]));
         }
         let mut variables = Vec::from_iter(self.plant.as_deref().map(|it| ("TIDEWATER_PLANT", it)));
-        variables.push(("TIDEWATER_RESTLESS_THREADS", "1"));
         if self.faults.is_empty() && !self.load.soak || self.faults.contains(&Fault::InterruptCopy)
         {
             variables.push(("TIDEWATER_HASTY_CHECKPOINTS", "1"));

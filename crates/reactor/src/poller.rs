@@ -84,6 +84,10 @@ pub struct Sockets {
 }
 
 impl Sockets {
+    pub fn try_clone(&self) -> io::Result<Self> {
+        Ok(Self { registry: self.registry.try_clone()?, owner: self.owner })
+    }
+
     pub fn add(&self, socket: &mut impl Source, slot: usize) -> io::Result<()> {
         let token = Token(slot * OWNERS.len() + self.owner as usize);
         self.registry.register(socket, token, Interest::READABLE | Interest::WRITABLE)

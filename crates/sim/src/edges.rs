@@ -105,9 +105,6 @@ impl World {
         let result = input(core);
         if self.rng.random_bool(0.2) {
             self.wake_edge(node, self.now + Duration::from_micros(300));
-            // As a further serving thread does, which leaves the end of its burst to the first.
-            let ready = self.running(node)?.core.take_ready_outputs();
-            self.carry_out_for_edge(node, ready);
         } else {
             self.take_outputs(node);
         }
@@ -202,14 +199,13 @@ impl World {
     }
 
     fn start_job(&mut self, node: NodeId, job: Job) {
-        let hangs = self.edge(node).disk.oldest_call().is_some() && job.kind() != JobKind::Caller;
+        let hangs = self.edge(node).disk.oldest_call().is_some();
         if let Some(running) = self.running(node).filter(|_| hangs) {
             return running.hung.push(job);
         }
         let (usual, thread) = match job.kind() {
             JobKind::Log => (ms(1), Some(0)),
             JobKind::Files => (ms(1 << self.rng.random_range(0..8)), Some(1)),
-            JobKind::Caller => (Duration::from_micros(100 << self.rng.random_range(0..8)), None),
             JobKind::Any | JobKind::Slow => (ms(1 << self.rng.random_range(0..6)), None),
         };
         let delay = self.edge(node).disk_delay;
@@ -238,14 +234,7 @@ impl World {
         let id = CallId(self.next_serial());
         let Some(running) = self.running(node) else { return };
         running.callers.insert(id, caller);
-        let feed = |core: &mut Core| core.group_call(id, from, group, call);
-        // As while several threads serve. Each job is then another thread's burst.
-        if !self.rng.random_bool(0.5) {
-            self.with_core(node, feed);
-        } else if let Some(job) = self.with_core(node, |core| core.lend(feed)).flatten() {
-            reached("edge: ran a request beside the core");
-            self.start_job(node, job);
-        }
+        self.with_core(node, |core| core.queue_call(id, from, group, call));
     }
 
     /// The term that a gateway on `node` would send along with a request.

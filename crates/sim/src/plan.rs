@@ -106,6 +106,7 @@ fn edge_config(rng: &mut impl Rng, story: Story, lakes: Vec<NodeId>) -> Config {
         buffer_bytes,
         catch_up_bytes_per_second: buffer_bytes / 4,
         page_cache_bytes: pick(rng, &[8 << 10, 1 << 20]),
+        burst_calls: pick(rng, &[1, 48]),
         disk_reserve_bytes: 256 << 10,
         checkpoint_bytes: pick(rng, &[8 << 10, 64 << 10]),
         checkpoint_every: ms(pick(rng, &[1000, 4000, 60_000])),

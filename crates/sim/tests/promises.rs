@@ -53,6 +53,7 @@ fn the_promises_hold_under_faults() {
         "counter: copies_installed",
         "counter: copies_resumed",
         "counter: dealt_shipments",
+        "counter: full_turns",
         "counter: large_upgrades put off",
         "counter: raft_steps behind_the_floor",
         "counter: raft_steps dispute",
@@ -60,7 +61,6 @@ fn the_promises_hold_under_faults() {
         "counter: raft_steps parted",
         "counter: raft_steps recall",
         "counter: raft_steps truncate",
-        "counter: requests_run_again",
         "ending: AnotherClustersStore",
         "ending: EdgesPutBack",
         "ending: LaggardMissesManyElections",
@@ -175,7 +175,6 @@ mod planted {
     fn p3_a_home_is_linearizable_and_a_former_home_is_fenced() {
         is_caught("read-without-confirming", &["P3"]);
         is_caught("skip-epoch-check", &["P3"]);
-        is_caught("keep-stale-rehearsal", &["P3"]);
         is_caught("keep-a-stale-block", &["P3"]);
     }
 

@@ -35,7 +35,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
 
 /// What the engine needs for SQLite. On a smaller stack it makes one of its own, for each call.
-const STACK_BYTES: usize = 16 << 20;
+pub const STACK_BYTES: usize = 16 << 20;
 
 /// One node's serving threads. Clones share them.
 #[derive(Clone)]

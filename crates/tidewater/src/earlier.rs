@@ -25,7 +25,7 @@ pub async fn take_from_catalog(control: Control, revocations: Revocations) {
 /// leader, so this goes on looking.
 pub async fn take_from_homes(edge: Edge, revocations: Revocations) {
     loop {
-        take(&revocations, edge.take_revocations()).await;
+        take(&revocations, edge.take_revocations().await).await;
         tokio::time::sleep(ASK_AGAIN).await;
     }
 }

@@ -44,11 +44,14 @@ struct Renewer {
 pub fn start_on_edge(net: Net, edge: Edge, control: Control, revocations: Revocations) {
     let (known, own) = (edge.clone(), net.clone());
     net.answer(Service::Lease, CALLS_AT_ONCE, move |_, length: Duration| {
-        let mut renewal = known.pass_on_leases();
-        if length == NO_LEASE {
-            renewal.left = [(own.me(), (NO_LEASE, own.config().lease))].into();
+        let (known, own) = (known.clone(), own.clone());
+        async move {
+            let mut renewal = known.pass_on_leases().await;
+            if length == NO_LEASE {
+                renewal.left = [(own.me(), (NO_LEASE, own.config().lease))].into();
+            }
+            renewal
         }
-        std::future::ready(renewal)
     });
     let leased = edge.clone();
     revocations.authority().tell_lease_with(move || !leased.lease_left().is_zero());
@@ -68,7 +71,8 @@ impl Renewer {
                 Source::Lake => self.ask_nodes(lakes.collect()).await,
                 Source::Catalog => self.edge.renew_lease(self.ask_catalog()).await,
                 Source::Peers => {
-                    self.ask_nodes(Vec::from_iter(self.edge.peers_to_ask_for_leases())).await
+                    let peers = self.edge.peers_to_ask_for_leases().await;
+                    self.ask_nodes(Vec::from_iter(peers)).await
                 }
             };
             failures = if has_answered { 0 } else { u32::saturating_add(failures, 1) };

@@ -11,7 +11,6 @@ use tidewater_gateway::Revocations;
 use tidewater_lake::Options;
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
 use tidewater_net::{FileKind, Net};
-use tidewater_threads::Threads;
 use tokio::runtime::{Builder, Runtime};
 
 /// Ingest and compaction on one lake node. Queries have threads of their own.
@@ -46,13 +45,13 @@ pub fn run(command: NodeCommand) -> Result<()> {
     let log = crate::logging::Log::start(config.dev.is_some());
     crate::memory::start_budget(&config, me.role)?;
 
-    let (threads, runtime) = runtime(&config, &me)?;
+    let runtime = runtime(&config, &me)?;
     let outcome = runtime.block_on(async {
         let stop = tidewater_dev::stop_signal()?;
         let mut running = None;
         let serving = async {
             let net = Net::start(config, me.id, Some(command.config)).await?;
-            running = start(net.clone(), &threads).await?;
+            running = start(net.clone()).await?;
             tracing::info!(node = me.name, "serving");
             tokio::spawn(log.count_dropped_lines());
             Ok(net.until_misfit().await?)
@@ -83,7 +82,7 @@ pub fn run(command: NodeCommand) -> Result<()> {
     outcome
 }
 
-async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
+async fn start(net: Net) -> Result<Option<Running>> {
     net.convert_old_folder().await?;
     if net.my_config().role == Role::Store {
         tidewater_store::serve(&net)?;
@@ -97,7 +96,7 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
     let (authority, timed) = (Authority::open(&net.config())?, net.clone());
     authority.tell_time_with(move || timed.now_at_the_catalog());
     let is_edge = net.my_config().role == Role::Edge;
-    let edge = is_edge.then(|| tidewater_edge::start(net.clone(), threads)).transpose()?;
+    let edge = is_edge.then(|| tidewater_edge::start(net.clone())).transpose()?;
     let local = edge.as_ref().map(|edge| edge.local.clone()).unwrap_or_default();
     let router = Router::new(net.clone(), local);
     let revocations = Revocations::start(net.clone(), authority.clone()).await?;
@@ -166,20 +165,18 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
     }
     let (had_homes, checked) = (edge.as_ref().is_some_and(|edge| edge.had_homes), edge.clone());
     control.become_ready(had_homes, move || checked.as_ref().map_or(Ok(()), Edge::check_fitness));
-    let pace = threads.pace().clone();
+    let pace = Default::default();
     let seats = tidewater_gateway::serve(net.clone(), router, revocations, routes, pace).await?;
     Ok(Some(Running { net, control, seats, queries, edge }))
 }
 
-fn runtime(config: &ClusterConfig, me: &NodeConfig) -> Result<(Threads, Runtime)> {
+fn runtime(config: &ClusterConfig, me: &NodeConfig) -> Result<Runtime> {
     let cores = std::thread::available_parallelism()?.get();
     let workers = match me.role {
-        Role::Edge => return Ok(Threads::new(config.edge.threads.map_or(cores, usize::from))?),
+        // The loop has a thread of its own.
+        Role::Edge => (config.edge.threads.map_or(cores, usize::from) - 1).max(1),
         Role::Lake => cores.clamp(2, LAKE_THREADS),
         Role::Store => 2,
     };
-    Ok((
-        Threads::single(),
-        Builder::new_multi_thread().worker_threads(workers).enable_all().build()?,
-    ))
+    Ok(Builder::new_multi_thread().worker_threads(workers).enable_all().build()?)
 }

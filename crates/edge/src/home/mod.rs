@@ -7,7 +7,6 @@
 //! The state is in the parts of [`crate::leader`]. The files here each take one kind of work
 //! through those parts.
 
-mod beside;
 mod cold;
 mod commit;
 mod compare;
@@ -35,7 +34,6 @@ mod waiting;
 mod warm_up;
 mod warming;
 
-pub use beside::Loan;
 pub use cold::{Cold, ReadId};
 pub use log::Waiter;
 pub use orphans::Orphans;

@@ -87,9 +87,7 @@ impl Home<'_> {
     /// Whether a try on the core's thread would most likely be thrown away. A wrong guess costs one
     /// hop, and is then forgotten.
     pub(super) fn should_start_slowly(&mut self, call: &Call) -> bool {
-        call.speculation.is_none()
-            && self.lock(call.db()).expects_large_read(call)
-            && self.env.slow_requests < SLOW_REQUESTS
+        self.lock(call.db()).expects_large_read(call) && self.env.slow_requests < SLOW_REQUESTS
     }
 
     /// Tries a slow request as a read, which holds nobody up.

@@ -137,7 +137,7 @@ impl Home<'_> {
             return self.await_preview(call);
         }
         let (db, request) = call.sql();
-        if call.speculation.is_none() && call.cold.is_none() {
+        if call.cold.is_none() {
             self.leader.locks.count_request(&self.replica.state, db);
         }
         if let Some(error) = self.awaited_upgrade(db, request.version) {
@@ -181,16 +181,7 @@ impl Home<'_> {
         let (locked, overloaded) = (self.lock(db).is_held(), self.is_overloaded());
         let writes = if locked || overloaded { Writes::Locked } else { self.writes(db, weight) };
         let setting = self.setting(db);
-        if self.env.loans.is_some()
-            && call.cold.is_none()
-            && call.sql().1.session.transaction.is_none()
-        {
-            return self.lend(call, setting, &writes);
-        }
-        let ran = match self.speculated(&mut call, &setting, &writes) {
-            Some(outcome) => (outcome, None),
-            None => self.run_here(&mut call, &setting, writes.clone()),
-        };
+        let ran = self.run_here(&mut call, &setting, writes);
         if call.has_missed() {
             return self.run_cold(call);
         }

@@ -1,16 +1,14 @@
 //! A call to a group, with what its leader has learned about it so far.
 
-use super::log::Ticket;
 use super::previews::WantedPreview;
 use crate::env::CallId;
 use crate::home::Cold;
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
 use std::time::Duration;
-use tidewater_engine::{Outcome, Writes};
 use tidewater_model::home::GroupCall;
 use tidewater_model::sql::{Command, SqlRequest, TransactionId};
-use tidewater_model::{Code, DbId, Error, Position};
+use tidewater_model::{Code, DbId, Error};
 
 /// How long a call may wait for a burst, a lock, a move or a repair before it is refused.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
@@ -34,8 +32,6 @@ pub struct Call {
     pub cold: Option<Box<Cold>>,
     /// When it first ran on another thread. Its time limit counts from then, however often it runs.
     pub began_slowly: Option<Duration>,
-    /// How it ended when it ran beside the core.
-    pub speculation: Option<Box<Speculation>>,
     /// Set once it has turned out to be a read that needs an upgrade which can't commit.
     pub preview: Option<Box<WantedPreview>>,
     /// Set if it is to be refused for this reason, unless it repeats a request that has run.
@@ -53,7 +49,6 @@ impl Call {
             pins_pages: false,
             cold: None,
             began_slowly: None,
-            speculation: None,
             preview: None,
             refusal: None,
             what,
@@ -84,22 +79,6 @@ impl Call {
     pub fn db(&self) -> DbId {
         self.sql().0
     }
-}
-
-/// How a request ended on a snapshot.
-pub struct Speculation {
-    pub basis: Basis,
-    pub outcome: Outcome,
-}
-
-/// All that the outcome of a request can depend on, in one term.
-#[derive(PartialEq)]
-pub struct Basis {
-    pub next: Position,
-    pub failed_upgrade: bool,
-    /// The proposal that last changed the apps' versions.
-    pub apps: Ticket,
-    pub writes: Writes,
 }
 
 /// When some work began, and under which of its app's versions.

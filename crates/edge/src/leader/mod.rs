@@ -27,7 +27,7 @@ mod vouching;
 mod watches;
 
 pub use apps::ProposedApps;
-pub use call::{Basis, Began, Call, LONGEST_WAIT, Speculation, count_shed};
+pub use call::{Began, Call, LONGEST_WAIT, count_shed};
 pub use comparisons::{Comparisons, followed, still_due};
 pub use deadlines::Deadlines;
 pub use delivery::{Delivery, Due, UpgradeFailure};

@@ -9,33 +9,32 @@ use tidewater_threads::workers::{self, Priority};
 pub struct Jobs {
     log: mpsc::Sender<Job>,
     files: mpsc::Sender<Job>,
+    inbox: Inbox,
 }
 
 impl Jobs {
     pub fn start(inbox: Inbox) -> io::Result<Self> {
         let (log, files) = (job_thread("log", &inbox)?, job_thread("files", &inbox)?);
-        Ok(Self { log, files })
+        Ok(Self { log, files, inbox })
     }
 
-    /// A worker reports to `inbox`, so that a request which waits for the disk stays with its thread.
-    pub fn run(&self, job: Job, inbox: &Inbox) {
-        let inbox = inbox.clone();
+    pub fn run(&self, job: Job) {
+        let inbox = self.inbox.clone();
         match job.kind() {
             JobKind::Log => self.log.send(job).expect("the thread outlives the shell"),
             JobKind::Files => self.files.send(job).expect("the thread outlives the shell"),
             JobKind::Any => workers::spawn(Priority::Node, move || run_job(job, &inbox)),
             JobKind::Slow => workers::spawn(Priority::Client, move || run_job(job, &inbox)),
-            JobKind::Caller => unreachable!("such a job is no output"),
         }
     }
 }
 
 fn run_job(job: Job, inbox: &Inbox) {
-    let _ = inbox.send(Input::Finished(complete(job)));
+    inbox.send(Input::Finished(complete(job)));
 }
 
 /// A job that panics has broken an invariant, which stops the node before it spreads.
-pub fn complete(job: Job) -> Finished {
+fn complete(job: Job) -> Finished {
     let (kind, began) = (job.kind(), Instant::now());
     let finished = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| job.run()));
     if kind == JobKind::Log && began.elapsed() > STALL {

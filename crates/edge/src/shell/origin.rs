@@ -5,13 +5,12 @@
 //! files, or overwrites them in place, shows too. After that time come the groups whose logs are
 //! copies and have not been vouched for. Without such a file, or such times, nothing is noticed.
 
-use super::Node;
+use super::Facts;
 use crate::Core;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use tidewater_model::GroupId;
 use tidewater_model::config::ORIGIN_FILE;
@@ -82,14 +81,11 @@ pub fn recall(folder: &Path, core: &mut Core) -> io::Result<()> {
     Ok(())
 }
 
-pub fn keep_noting(folder: PathBuf, node: Arc<Node>) -> io::Result<()> {
+pub fn keep_noting(folder: PathBuf, facts: Facts) -> io::Result<()> {
     let note = move || {
         let (mut noted, mut due) = (None::<Vec<GroupId>>, Instant::now());
         loop {
-            let copied: Vec<_> = {
-                let raft = &node.state.lock().core.env.raft;
-                raft.groups().into_iter().filter(|group| raft.is_copied(*group)).collect()
-            };
+            let copied = facts.copied();
             let is_news = noted.as_ref() != Some(&copied);
             if is_news || due <= Instant::now() {
                 due = Instant::now() + REPLACE_EVERY;

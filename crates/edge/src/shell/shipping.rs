@@ -13,17 +13,18 @@ use tidewater_threads::workers::{self, Priority};
 const SHIP_TIMEOUT: Duration = LONGEST_WAIT.saturating_add(Duration::from_secs(16));
 /// A lake node that has been mute for this long is not waited for.
 const LAKE_SILENCE: Duration = Duration::from_secs(2);
-/// Encoding more than this would hold up the thread that serves requests.
+/// Encoding more than this would hold up the tasks that share its thread.
 const LARGE_SHIPMENT_BYTES: usize = 8 << 20;
 
 pub fn start(net: Net, inbox: Inbox, id: ShipmentId, to: NodeId, shipment: Shipment) {
     let records = shipment.records.iter().chain(shipment.part.iter().map(|part| &part.record));
     let bytes: usize = records.map(|record| record.changes.0.len()).sum();
     let shipping = async move {
-        let _ = inbox.send(match ship(&net, to, shipment).await {
-            Some(Err(error)) if error.code == Code::NotYet => Input::LakeIsBusy(id),
-            answer => Input::Receipt(id, answer.and_then(Result::ok)),
-        });
+        let answer = ship(&net, to, shipment).await;
+        inbox.send(Input::for_core(move |core| match answer {
+            Some(Err(error)) if error.code == Code::NotYet => core.lake_is_busy(id),
+            answer => core.receipt(id, answer.and_then(Result::ok)),
+        }));
     };
     if bytes < LARGE_SHIPMENT_BYTES {
         tokio::spawn(shipping);

@@ -10,7 +10,7 @@ const OTHER: NodeId = NodeId(4);
 
 async fn start(config: &ClusterConfig, node: NodeId) -> Net {
     let net = Net::start(config.clone(), node, None).await.unwrap();
-    tidewater_edge::start(net.clone(), &tidewater_threads::Threads::single()).unwrap();
+    tidewater_edge::start(net.clone()).unwrap();
     net
 }
 

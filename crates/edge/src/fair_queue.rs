@@ -1,7 +1,7 @@
-//! Decides which calls a serving thread runs next, when more have come than one burst should take.
+//! Decides which calls the core runs next, when more have come than one burst should take.
 //!
 //! Databases with calls waiting get one each in a round. One that sends less than that saves up a
-//! few rounds, and so goes ahead of all that wait. The thread never idles while a call is here, so
+//! few rounds, and so goes ahead of all that wait. The core never idles while a call is here, so
 //! the order costs no throughput, and nothing has to detect an overload.
 
 use crate::leader::LONGEST_WAIT;
