@@ -18,6 +18,8 @@ const IDLE_FACTOR: u32 = 5;
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// A checkpoint moves about this many times `checkpoint_bytes` at most, to clean packs.
 const CLEANING_FACTOR: u64 = 4;
+/// And this many to fold chains. Only the groups that the node leads use their parts of it.
+const FOLDING_FACTOR: u64 = 12;
 /// What a group's share weighs beyond its changes, so that idle groups' syncs are spread out too.
 const SHARE_BYTES: u64 = 16 << 10;
 
@@ -60,6 +62,7 @@ impl Pass {
                 .saturating_sub(room.unwritten + config.disk_reserve_bytes / 4),
             cleaning_bytes: (part * (CLEANING_FACTOR * config.checkpoint_bytes) as f64).ceil()
                 as u64,
+            folding_bytes: (part * (FOLDING_FACTOR * config.checkpoint_bytes) as f64) as u64,
         }
     }
 }
@@ -82,7 +85,10 @@ impl Replica {
     /// Whether a checkpoint would write or free any file but its own.
     fn has_news(&self) -> bool {
         let has_garbage = !self.state.trash.is_empty() || self.saving.cleaning_bytes > 0;
-        !self.pages.is_clean() || self.buffer.has_news() || has_garbage
+        !self.pages.is_clean()
+            || self.buffer.has_news()
+            || has_garbage
+            || self.pages.packs.wants_folding()
     }
 }
 
@@ -168,6 +174,9 @@ impl Core {
                 pass.end_share();
                 continue;
             };
+            if let (Work::Step(flush, _), true) = (&mut work, progress.urgent) {
+                flush.hurry();
+            }
             pass.writing = true;
             let write = move |disk: &dyn Disk| (work.run(disk), work);
             env.spawn(JobKind::Files, write, move |core, (result, work)| {

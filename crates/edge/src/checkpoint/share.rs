@@ -231,7 +231,10 @@ impl Replica {
     fn freeze(&mut self, base: Base, ledger: Ledger, allowance: Allowance) {
         let trash = std::mem::take(&mut self.state.trash);
         let has_cleaning = self.saving.cleaning_bytes > 0 || self.purge.is_emptying();
-        let is_idle = self.pages.is_clean() && trash.is_empty() && !has_cleaning;
+        let is_idle = self.pages.is_clean()
+            && trash.is_empty()
+            && !has_cleaning
+            && !self.pages.packs.wants_folding();
         let flush = (!is_idle)
             .then(|| Flush::new(self.pages.packs.clone(), self.pages.freeze(), trash, allowance));
         let draft = Draft {

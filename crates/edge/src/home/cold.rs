@@ -56,6 +56,15 @@ pub struct ColdRequests {
     /// The share of its latest answers in which the kernel's cache lacked a page.
     kernel_misses: f32,
     misses_since_asking: u32,
+    misses: MissCounter,
+}
+
+struct MissCounter(metrics::Counter);
+
+impl Default for MissCounter {
+    fn default() -> Self {
+        Self(metrics::counter!("tidewater_page_misses_total"))
+    }
 }
 
 struct Waiting {
@@ -126,6 +135,7 @@ impl Home<'_> {
             return self.read_slowly(call);
         }
         cold.misses += 1;
+        all.misses.0.increment(1);
         let round = if call.confirmed { None } else { self.env.raft.confirm(self.replica.id).ok() };
         let (key, reads_left, since) = (self.env.next_serial(), lacking.len(), self.env.now.steady);
         self.leader.cold.waiting.insert(key, Waiting { call, reads_left, since, round });

@@ -24,6 +24,8 @@ pub struct Allowance {
     pub room_bytes: u64,
     /// About how much of that may go on emptying packs.
     pub cleaning_bytes: u64,
+    /// And on [folding](super::folding) the chains that requests read.
+    pub folding_bytes: u64,
 }
 
 #[derive(Default)]

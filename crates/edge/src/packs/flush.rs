@@ -4,7 +4,7 @@ use super::cleaning::{Allowance, PacksToEmpty};
 use super::{Edit, Edits, Head, Packs, Writer, pages_of};
 use crate::files::Failure;
 use crate::pages::{Backlogs, Extent, FileId};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::{io, sync::Arc};
 use tidewater_replication::Disk;
 
@@ -30,6 +30,8 @@ pub struct Flush {
     pub allowance: Allowance,
     /// Chosen in the first step.
     to_empty: Option<PacksToEmpty>,
+    /// Chosen with them, and not yet folded.
+    to_fold: BTreeSet<(FileId, u32)>,
     /// The next backlog to sort, and how far into it the last lot came.
     next_backlog: (u64, Option<Extent>),
     /// Where the search for blocks in victims goes on, until it has ended.
@@ -55,6 +57,7 @@ impl Flush {
             trash,
             allowance,
             to_empty: None,
+            to_fold: BTreeSet::new(),
             next_backlog: (0, None),
             next_block: Some(Default::default()),
             pending: VecDeque::new(),
@@ -65,6 +68,12 @@ impl Flush {
 
     pub fn is_done(&self) -> bool {
         self.pending.is_empty() && self.next_block.is_none()
+    }
+
+    /// Leaves undone what only makes reads quicker, since something waits for the checkpoint's end.
+    pub fn hurry(&mut self) {
+        self.allowance.folding_bytes = 0;
+        self.to_fold.clear();
     }
 
     /// Writes about this many bytes.
@@ -88,6 +97,8 @@ impl Flush {
         writer.commit()?;
         let to_empty = writer.state.to_empty(self.allowance);
         writer.state.close(|pack| to_empty.packs.contains(&pack));
+        let bytes = self.allowance.folding_bytes.min(self.allowance.left_bytes / 2);
+        self.to_fold = self.packs.choose_folds(&mut writer.state.demand, bytes);
         Ok(to_empty)
     }
 
@@ -95,6 +106,9 @@ impl Flush {
     fn refill(&mut self, to_empty: &PacksToEmpty, bytes: usize) -> bool {
         if self.pending.is_empty() {
             self.sort_some(bytes);
+        }
+        if self.pending.is_empty() {
+            self.find_folds();
         }
         if self.pending.is_empty() {
             self.find_some(to_empty);
@@ -131,6 +145,24 @@ impl Flush {
         }
     }
 
+    /// Those that had no edits in this checkpoint are left.
+    fn find_folds(&mut self) {
+        while self.pending.len() < FOUND_BLOCKS
+            && let Some(&(file, block)) = self.next_fold()
+        {
+            let head = self.packs.index.read().get(file, block);
+            match head.links {
+                0 => _ = self.to_fold.remove(&(file, block)),
+                _ => self.pending.push_back(Edits::none(file, block, head.pages)),
+            }
+        }
+    }
+
+    fn next_fold(&self) -> Option<&(FileId, u32)> {
+        let after = self.pending.back().map(|last| (last.file, last.block + 1));
+        self.to_fold.range(after.unwrap_or_default()..).next()
+    }
+
     fn find_some(&mut self, to_empty: &PacksToEmpty) {
         let Some((file, block)) = self.next_block.take() else { return };
         if to_empty.packs.is_empty() {
@@ -161,12 +193,13 @@ impl Flush {
             done += u64::from(moves_chain) * u64::from(head.chain_bytes);
             let is_heavy = head.chain_bytes as usize + edits.bytes.len()
                 > LIGHT_CHAIN_BYTES.max(head.image_bytes() as usize / CHAIN_SHARE);
-            if moves_image && head.is_common && !is_heavy {
+            let is_due = self.to_fold.remove(&(edits.file, edits.block)) || is_heavy;
+            if moves_image && head.is_common && !is_due {
                 let bytes = writer.source.stored(&head, 0..head.image_pages.into())?;
                 (head, moves_image) =
                     (writer.share_image(edits.file, edits.block, head, bytes), false);
             }
-            let wants_image = moves_image || (is_heavy && self.allowance.room_bytes > 0);
+            let wants_image = moves_image || (is_due && self.allowance.room_bytes > 0);
             let damaged = write_block(writer, edits, head, wants_image, moves_chain)?;
             self.damaged.extend((!damaged.is_empty()).then_some((edits.file, damaged)));
             count += 1;

@@ -2,8 +2,9 @@
 //!
 //! A database's pages are cut into blocks of 64. A block is an *image* of its pages, and a chain
 //! of *links* with the edits since. A checkpoint appends one link for each block that changed, and
-//! reads nothing to do so. Once a chain is long it is merged, and once it is heavy it is folded into
-//! a new image. Nothing is overwritten, so a crash tears nothing that a checkpoint names.
+//! reads nothing to do so. Once a chain is long it is merged. Once it is heavy, or requests keep
+//! reading it, it is folded into a new image. Nothing is overwritten, so a crash tears nothing
+//! that a checkpoint names.
 //!
 //! Any thread may read. Only jobs of the files' queue write, so never two at once.
 
@@ -12,6 +13,7 @@ mod cleaning;
 mod common;
 mod edits;
 mod flush;
+mod folding;
 mod image;
 mod index;
 mod open_packs;
@@ -50,13 +52,20 @@ pub struct Packs {
     state: Mutex<writer::WriterState>,
     /// Those that the disk keeps open for requests.
     open: RwLock<FxHashMap<u32, Weak<dyn File>>>,
+    demand: Mutex<folding::Demand>,
 }
 
 impl Packs {
     /// `seed` names new packs, and must differ from one run of the node to the next.
     pub fn new(folder: Arc<str>, index: Index, packs: Vec<Pack>, seed: u64) -> Arc<Self> {
         let state = writer::WriterState::new(packs, &index, seed).into();
-        Arc::new(Self { folder, index: index.compacted().into(), state, open: RwLock::default() })
+        Arc::new(Self {
+            folder,
+            index: index.compacted().into(),
+            state,
+            open: RwLock::default(),
+            demand: Mutex::default(),
+        })
     }
 
     pub fn empty(folder: Arc<str>, seed: u64) -> Arc<Self> {

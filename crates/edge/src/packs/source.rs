@@ -92,7 +92,13 @@ impl<'a> Source<'a> {
     }
 
     /// A page, for a reader that is likely to want the run around it next. It may come with more of that.
-    pub fn run_with(&mut self, file: FileId, number: u32, run: Range<u32>) -> io::Result<Slots> {
+    /// `is_changed` says whether the reader has changes to the page that the packs lack.
+    pub fn run_with(
+        &mut self,
+        file: FileId,
+        (number, is_changed): (u32, bool),
+        run: Range<u32>,
+    ) -> io::Result<Slots> {
         if let Supply::Disk(open) = &mut self.supply {
             open.reads_ahead |= run.len() > 1;
             return self.newest(file, run, bit(number));
@@ -101,7 +107,11 @@ impl<'a> Source<'a> {
         if let Some(pieces) = self.pieces() {
             pieces.run = head.image_span(head.in_image(run));
         }
-        self.read(file, &head, number..number + 1, bit(number))
+        let slots = self.read(file, &head, number..number + 1, bit(number))?;
+        if is_changed || head.edited & bit(number) != 0 {
+            self.packs.note_fetch_of_changed_page(file, number / BLOCK_PAGES, &head);
+        }
+        Ok(slots)
     }
 
     /// The damaged pages among these, of any number of blocks.

@@ -94,8 +94,13 @@ fn loose_store(disk: &dyn Disk, stored: Stored, bytes: &[u8]) -> PageStore {
 /// `look` runs after each step.
 fn checkpoint(disk: &dyn Disk, store: &mut PageStore, cleaning: u64, look: impl Fn(&PageStore)) {
     let (pack_bytes, plenty) = (32 << 10, 1 << 30);
-    let allowance =
-        Allowance { pack_bytes, left_bytes: plenty, room_bytes: plenty, cleaning_bytes: cleaning };
+    let allowance = Allowance {
+        pack_bytes,
+        left_bytes: plenty,
+        room_bytes: plenty,
+        cleaning_bytes: cleaning,
+        folding_bytes: plenty,
+    };
     let mut flush = Flush::new(store.packs.clone(), store.freeze(), Vec::new(), allowance);
     while !flush.is_done() {
         assert!(flush.step(disk, 1).is_ok());
@@ -286,5 +291,53 @@ fn a_page_needs_only_the_part_of_its_chain_that_edits_it() {
         let is_spared = head.split.edited_later & super::bit(number) == 0;
         let found = reader.fetch(number).ok().map(|slot| slot.page);
         assert!(found == is_spared.then_some(*page), "page {number}");
+    }
+}
+
+/// Fetches a page as a request does, and gives the number of reads that it waited for.
+fn reads_for(disk: &dyn Disk, view: &View, number: u32, expected: &MemoryPages) -> usize {
+    let (mut pieces, mut reads) = (super::Pieces::default(), 0);
+    pieces.skips_kernel = true;
+    loop {
+        let (mut view, mut page) = (view.clone(), [0; PAGE_BYTES]);
+        let mut reader = view.inline_reader();
+        *reader.pieces() = pieces;
+        if reader.read(number, &mut page).is_ok() {
+            assert!(page == expected.0[number as usize], "page {number}");
+            return reads;
+        }
+        pieces = std::mem::take(reader.pieces());
+        assert!(!pieces.lacking.is_empty());
+        for span in std::mem::take(&mut pieces.lacking) {
+            let (pack, mut bytes) = (super::path("here", span.pack), vec![0; span.bytes as usize]);
+            disk.open(&pack).unwrap().read_at(&mut bytes, span.offset.into()).unwrap();
+            pieces.add(span, bytes.into());
+            reads += 1;
+        }
+    }
+}
+
+#[test]
+fn a_miss_is_one_read_however_many_checkpoints_have_edited_a_block_that_requests_use() {
+    let (disk, mut model) = (SimDisk::default(), Model::new(1));
+    let (mut stored, mut store) = (Stored::new(1), PageStore::new(Packs::empty("here".into(), 1)));
+    for _ in 0..5 {
+        store.commit(DB, &mut stored, model.change());
+        checkpoint(&disk, &mut store, 0, |_| {});
+    }
+    let most_reads = |store: &PageStore, stored: &Stored, pages: &MemoryPages| {
+        let view = View::load(store.packs.clone(), &store.backlog(DB, stored));
+        (0..2 * 64).map(|it| reads_for(&disk, &view, it % pages.count().min(64), pages)).max()
+    };
+    assert!(!store.packs.wants_folding(), "nothing is folded where nothing is read");
+    assert!(most_reads(&store, &stored, &model.pages) > Some(1));
+    assert!(store.packs.wants_folding());
+    checkpoint(&disk, &mut store, 0, |_| {});
+    for round in 0..30 {
+        assert_eq!(most_reads(&store, &stored, &model.pages), Some(1), "round {round}");
+        assert!(!store.packs.wants_folding());
+        (0..3).for_each(|_| store.commit(DB, &mut stored, model.change()));
+        assert!(most_reads(&store, &stored, &model.pages) <= Some(1));
+        checkpoint(&disk, &mut store, 50_000, |store| model.check(&disk, store, &stored));
     }
 }

@@ -1,6 +1,7 @@
 //! Appends images and links to packs, and counts how much of each pack is still needed.
 
 use super::common::{ANY_DATABASE, CommonImages, Shape};
+use super::folding::Counts;
 use super::index::Split;
 use super::index::{Head, Index, NO_PACK, Place};
 use super::slots::{SLOT_BYTES, Slot, retie};
@@ -53,6 +54,8 @@ pub(super) struct WriterState {
     /// The blocks whose heads differ from those in the ledger.
     changed: BTreeSet<(FileId, u32)>,
     common: CommonImages,
+    /// The demand for blocks that earlier checkpoints have left unfolded.
+    pub demand: Counts,
     pub next_serial: u64,
     /// The packs with lower serials are emptied, however little garbage they have.
     pub condemned_below: u64,
@@ -71,6 +74,7 @@ impl WriterState {
             has_new_names: false,
             changed: BTreeSet::new(),
             common: CommonImages::default(),
+            demand: Counts::default(),
             random: SmallRng::seed_from_u64(seed),
         };
         index.blocks().for_each(|(_, block, head)| state.replace(block, &Head::default(), &head));

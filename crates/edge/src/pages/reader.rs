@@ -128,7 +128,10 @@ impl<'a> Reader<'a> {
         if let Some(slot) = self.run.as_ref().and_then(slot) {
             return Ok(slot);
         }
-        let run = self.source.run_with(self.view.file, number, numbers).map_err(Fault::from);
+        let run = self
+            .source
+            .run_with(self.view.file, (number, part.is_some()), numbers)
+            .map_err(Fault::from);
         if matches!(run, Err(Fault::Loading)) && self.pages_read_by_miss == 0 {
             self.pages_read_by_miss = self.pages_read;
         }
