@@ -39,7 +39,9 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::DbId;
 
 /// The pages of one stay of a database in a group. One that leaves and comes back gets a new file.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct FileId {
     pub db: DbId,
     /// Counts the stays in the group, of all its databases.
