@@ -137,13 +137,55 @@ That build needs the feature `tidewater-sqlite/checked`, and jemalloc must not r
 A reader who had not changed the check, and was a model, ran it once with seed 31 for 150 s, on a test build of about `9ac4ea5a`. No write was lost and no row was wrong. The selftest caught
 all 81 falsifications. Two rules broke:
 
-- The cursor 1 was refused four times under a reused name. The manual allows that where a holder of the name was created with rows, and the check doesn't yet.
-- A push that was written under a withdrawn version had the withdrawal's number as its `_schema_version`. Such a push runs under a live version, and the manual now says so. The check doesn't yet.
+- The cursor 1 was refused four times under a reused name. The manual allows that where a holder of the name was created with rows, and the check didn't.
+- A push that was written under a withdrawn version had the withdrawal's number as its `_schema_version`. Such a push runs under a live version, and the manual now says so. The check didn't.
 
-It also found these weaknesses, which are not mended yet:
+It also found these weaknesses. The next section says how they and those two false alarms were mended.
 
 - A push that fails with any error may count as applied. The protocol allows that only for four codes, and for no reply.
 - `is_held_back` excuses a refusal once any one database can't be placed, and ignores the column that the error names.
 - `is_rightly_refused` would pass a server that ignored `abandon_writes`.
 - Every listener sends a cursor, so the rule on the `start` event is never exercised.
 - The check's two libSQL replicas went with Turso's phones, and the fault run's phones now pull from the home. So no run under load and faults reads the lake nodes' copies of pages.
+
+## The check before the edge's new shell
+
+An independent tester, which was a model, made these changes. Each stricter rule has falsifications in the selftest.
+
+| Subject | The rule now |
+| --- | --- |
+| A push that fails | It may have applied something only if it had no reply, or one of the protocol's four codes |
+| A feed that is held back | The error must name a default or formula of that version, in the table that the query replays. Some database's own records must show that it may be behind |
+| `abandon_writes` | A release or a withdrawal must be refused until each moved column is named. It may be asked only for a moved column that it has not named |
+| The cursor 1 | Under a reused name it may be refused only if a holder was forked, seeded by a release, erased, expired or lost, or if there were over eight |
+| A push under a withdrawn version | The feed may show a later version, if all those before it may have been gone by then |
+| `start` | Some listeners give no cursor. They must get `start` first, at a record from during their request. No other listener may get it |
+| Replicas | Real libSQL replicas sync, write, change nodes and are killed. Each sync must leave a state from during its call, and each file must catch up in the end |
+| Phones across a loss | The model now knows which records a disaster took back. What a phone is told afterwards must hold of the others, and a pull across a reseed must be a snapshot |
+| The Node package | One process uses the app's databases and 60 append-only ledgers. A ledger's last contents order all its calls, so they are judged exactly |
+| A gap of an erased database | No read can place its records, so the feed's own word for that snapshot is taken. This was a false alarm |
+
+All runs used unoptimised builds, on a machine whose load was two to three times its cores.
+
+| Code | Seed | Settings | Broken |
+| --- | --- | --- | --- |
+| Main before the new shell | 101 | The defaults, for 150 s: 10,627 writes to the app, 60,063 calls to ledgers, 274 syncs of replicas and 30 faults | **Y3:** 4 of 19 files never caught up, by the first bug below. The model followed all 10,552 records. The selftest caught 125 of 125, and had no falsification for one older rule, which was then mended |
+| The same | 5 | A put-back, a reseed and a write-off: 77,606 calls to ledgers. 18 pulls crossed a reseed, and 19 lost transactions were applied anew | **Y3:** one replica never caught up, probably by that bug. Another 13 failures of replicas were broken links that the check didn't yet know, or the second bug |
+| The same | 102 | The package with its own `createClient`, over HTTP, with a page cache of 1 MiB and no replicas: 40,775 calls to ledgers | None |
+| About `982303b9`, with one loop | 103 | The same for 120 s: 33,409 calls to ledgers and 29 faults | None, once the rule on the cursor 1 knew of seeded tables |
+| Main before the new shell, with `reply-before-commit` planted | 104 | 18 of the usual faults | None, so the check **missed** it. No edge was cut off from all others. That fault is now drawn in 4 of 15 cuts, and was in 1 of 12 |
+| The same | 104 | Seven such cuts, and no other fault | P1, in 50 of 4,682 calls to ledgers and 4 of 328 other writes through the package |
+
+None of these runs spoke the direct protocol, which no edge had yet. They found no lost write and no wrong row, and two stops:
+
+- Once a release is withdrawn, replicas on an earlier version hang in their syncs. By the code, `Follower::next_page` refreshes its subscription and then waits on the old one's inbox.
+- If the lake is away when a replica is first opened, libSQL tries an older protocol, and leaves a file that it never opens again.
+
+### Two changes to the fault run
+
+The same tester read these, and did not run them.
+
+| Change | Is it as strict as before? |
+| --- | --- |
+| `cc29173b`: readers fall back to `as_written(value_1)` | For rows, yes: each value and its class are still compared, and the Iceberg reader now also compares the plain column. For refusals, no. The first refusal is never recorded, so one that has no blob behind it passes, whatever its code, and so does a question that is refused once and answered another time. The record should have it, and the check should demand a blob among the selected rows |
+| `7de922c1`: `Note::Finalized` | In a plain run, yes. In an update it rightly excuses a reuse before finalizing, but it goes by the time of the *delete*. So a name that is deleted before finalizing and created after it is not judged, though the manual promises that skip. Nor is a database that lives through the finalizing. The check should keep the floor, and demand it of each database that is created after the note. The excuse also applies when both builds have one cluster version, and no falsification shows that the floor's rule can fail |

@@ -8,7 +8,7 @@ from itertools import pairwise
 
 from app_streams import blames_release
 from harness import Json
-from model import added_in
+from model import State, added_in
 from operators import named_in
 from truth import NEVER, Past, Truth
 from world import Moment, is_ok
@@ -132,6 +132,7 @@ def may_refuse_cursor_one(t: Truth, line: Json) -> bool:
     holders = [t.pasts[it] for it in (line["db"], *earlier)]
     return len(earlier) > MOST_NAMESAKES or any(
         past.erasing < line["t1"]
+        or any((past.state(1) or State(0, {})).tables.values())  # a release may seed a table
         or any(it.cause == "copy" or it.time < horizon for it in past.records.values())
         for past in holders
     )
