@@ -173,6 +173,7 @@ All runs used unoptimised builds, on a machine whose load was two to three times
 | The same | 5 | A put-back, a reseed and a write-off: 77,606 calls to ledgers. 18 pulls crossed a reseed, and 19 lost transactions were applied anew | **Y3:** one replica never caught up, probably by that bug. Another 13 failures of replicas were broken links that the check didn't yet know, or the second bug |
 | The same | 102 | The package with its own `createClient`, over HTTP, with a page cache of 1 MiB and no replicas: 40,775 calls to ledgers | None |
 | About `982303b9`, with one loop | 103 | The same for 120 s: 33,409 calls to ledgers and 29 faults | None, once the rule on the cursor 1 knew of seeded tables |
+| The same | 105 | With replicas and no releases, for 80 s: 410 syncs and 17 faults | None |
 | Main before the new shell, with `reply-before-commit` planted | 104 | 18 of the usual faults | None, so the check **missed** it. No edge was cut off from all others. That fault is now drawn in 4 of 15 cuts, and was in 1 of 12 |
 | The same | 104 | Seven such cuts, and no other fault | P1, in 50 of 4,682 calls to ledgers and 4 of 328 other writes through the package |
 
