@@ -3,6 +3,7 @@
 // All of it is a hint. Any edge takes any request, and its reply names the leader.
 
 import { setTimeout as sleep } from "node:timers/promises";
+import { RetryBudget } from "./budget.js";
 import { Edge } from "./edge.js";
 
 /** @import { Message, Patience } from "./message.js" */
@@ -16,6 +17,7 @@ const LIST_PATIENCE = { silence: 2000, total: 5000 };
 const LOOK_AGAIN_MS = 50;
 
 export class Cluster {
+  retries = new RetryBudget();
   /** @type {Edge[]} */
   #seeds;
   /** @type {Edge[]} */
@@ -79,6 +81,11 @@ export class Cluster {
     return reply;
   }
 
+  /** @param {Edge} edge */
+  hasOtherThan(edge) {
+    return this.#edges.some((other) => other !== edge && other.isAnswering);
+  }
+
   whyUnreachable() {
     const causes = this.#edges.slice(0, 3).map((edge) => `${edge.url}: ${edge.trouble}`);
     return `no edge answers (${causes.join("; ")})`;
@@ -95,6 +102,7 @@ export class Cluster {
    */
   #nearest(database, isFit) {
     const leader = this.#nodes.get(this.#leaders.get(database) ?? this.#olderLeaders.get(database));
+    if (leader?.mayDial({ isUrgent: false })) this.#dial([leader], { isUrgent: false });
     if (leader && isFit(leader)) return leader;
     const region = leader?.region ?? this.#region;
     for (const edges of [

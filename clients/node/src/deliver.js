@@ -4,6 +4,7 @@ import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { kindOf } from "./kind.js";
 import { notApplied, outcomeUnknown } from "./message.js";
+import { SILENT_MS } from "./watch.js";
 
 /** @import { Cluster } from "./cluster.js" */
 /** @import { Edge } from "./edge.js" */
@@ -39,20 +40,36 @@ export async function deliver(cluster, message, retryFor) {
   for (let tries = 0; ; tries++) {
     edge = await cluster.pick(message, edge, deadline);
     const reply = edge
-      ? distrust(await cluster.send(edge, message, patience(kind, edge, tries)))
+      ? distrust(await cluster.send(edge, message, patience(kind, cluster, edge, tries)))
       : notApplied(cluster.whyUnreachable());
     message.signal?.throwIfAborted();
     const isUnknown = reply.status === 504;
     const mayRepeat = isUnknown ? isRepeatable(kind) : isPassingRefusal(kind, reply);
-    if (!mayRepeat || performance.now() >= deadline) {
+    if (!mayRepeat) cluster.retries.noteAnswer(tries > 0);
+    if (!mayRepeat || !(await waitToRepeat(cluster, tries, deadline, message.signal))) {
       const hidesDoubt = mayBeApplied && !isUnknown && !settles(kind, reply);
       return hidesDoubt
         ? outcomeUnknown(`one try had no reply, and the last got ${reply.body}`)
         : reply;
     }
     mayBeApplied ||= isUnknown && kind !== "harmless";
-    if (tries > 0) await sleep(Math.min(10 * 2 ** tries, LONGEST_PAUSE_MS) * (0.5 + Math.random()));
   }
+}
+
+/**
+ * Says whether there may be another try. The first repeat needs no pause while the budget lasts.
+ * @param {Cluster} cluster
+ * @param {number} tries
+ * @param {number} deadline
+ * @param {AbortSignal | undefined} signal
+ */
+async function waitToRepeat(cluster, tries, deadline, signal) {
+  for (let step = tries; performance.now() < deadline; step++) {
+    if (step > 0) await sleep(Math.min(10 * 2 ** step, LONGEST_PAUSE_MS) * (0.5 + Math.random()));
+    signal?.throwIfAborted();
+    if (cluster.retries.take()) return true;
+  }
+  return false;
 }
 
 /**
@@ -92,7 +109,8 @@ function isRepeatable(kind) {
  * @param {Kind} kind
  * @param {Reply} reply
  */
-function isPassingRefusal(kind, { status, body }) {
+function isPassingRefusal(kind, { status, body, columns }) {
+  if (columns) return false;
   return NOT_APPLIED.has(status) || (kind === "whole" && body.includes('"code":"BUFFER_FULL"'));
 }
 
@@ -101,7 +119,8 @@ function isPassingRefusal(kind, { status, body }) {
  * @param {Kind} kind
  * @param {Reply} reply
  */
-function settles(kind, { status, body }) {
+function settles(kind, { status, body, columns }) {
+  if (columns) return true;
   if (status !== 200) return kind === "last" && status === 409;
   return !/"code":"(BUFFER_FULL|READ_ONLY|SCHEMA_LOCKED)"/.test(body.toString());
 }
@@ -109,13 +128,15 @@ function settles(kind, { status, body }) {
 /**
  * It grows with each try, so that a slow link or a slow request gets through in the end.
  * @param {Kind} kind
+ * @param {Cluster} cluster
  * @param {Edge} edge
  * @param {number} tries
  * @returns {Patience}
  */
-function patience(kind, edge, tries) {
+function patience(kind, cluster, edge, tries) {
   if (!isRepeatable(kind)) return { silence: Infinity, total: LONGEST_TRY_MS };
-  const isHasty = tries === 0 && !edge.isDirect && kind !== "last";
-  const total = isHasty ? FIRST_TRY_BY_BALANCER_MS : LONGEST_TRY_MS;
+  const isHasty = tries === 0 && kind !== "last";
+  const total = isHasty && !edge.hasOwnPings ? FIRST_TRY_BY_BALANCER_MS : LONGEST_TRY_MS;
+  if (isHasty && cluster.hasOtherThan(edge)) return { silence: SILENT_MS, total };
   return { silence: FIRST_SILENCE_MS * Math.min(2 ** tries, 8), total };
 }

@@ -1,6 +1,6 @@
 // In place of a connection, for a proxy or a version of Tidewater that has no HTTP/2.
 
-import { notApplied, outcomeUnknown } from "./message.js";
+import { asHttp, notApplied, outcomeUnknown } from "./message.js";
 
 /** @import { Message, Patience, Reply } from "./message.js" */
 
@@ -8,7 +8,6 @@ import { notApplied, outcomeUnknown } from "./message.js";
 const LASTS_MS = 60_000;
 
 export class Http1 {
-  hasPings = false;
   isSilent = false;
   isFull = false;
   #url;
@@ -28,7 +27,8 @@ export class Http1 {
    * @param {Patience} patience
    * @returns {Promise<Reply>}
    */
-  async send({ method, path, headers, body, signal: wish }, { total }) {
+  async send(message, { total }) {
+    const { method, path, headers, body, signal: wish } = asHttp(message);
     const limit = new AbortController();
     const timer = setTimeout(() => limit.abort(), total);
     const signal = wish ? AbortSignal.any([wish, limit.signal]) : limit.signal;

@@ -1,33 +1,34 @@
 // One HTTP/2 connection, which carries the requests of all databases.
-//
-// Pings tell a stalled edge from a slow request. Time is counted in ticks of one timer, so a stall of
-// this process is not taken for the edge's.
 
 import { constants, sensitiveHeaders } from "node:http2";
-import { notApplied, outcomeUnknown } from "./message.js";
+import { asHttp, notApplied, outcomeUnknown } from "./message.js";
+import { Watch } from "./watch.js";
 
 /** @import { ClientHttp2Session, ClientHttp2Stream } from "node:http2" */
 /** @import { Message, Patience, Reply } from "./message.js" */
-/** @typedef {{patience: Patience, waited: number, signal?: AbortSignal, giveUp(): void}} Waiting */
 
-const TICK_MS = 100;
-const PING_AFTER_MS = 200;
-/** After this much silence, new requests go elsewhere. */
-const SILENT_MS = 700;
-const DEAD_MS = 30_000;
+/**
+ * Node reads nothing from a session while one of its writes is unfinished, and would write a whole
+ * burst at once. So larger bodies take turns, and leave a piece at a time.
+ */
+const SMALL_BODY_BYTES = 1024;
+const PIECE_BYTES = 64 << 10;
+const UPLOADS_AT_ONCE = 8;
+/** A write that took this long has waited for the other end, which is therefore still reading. */
+const BLOCKED_WRITE_MS = 100;
 
 export class Http2 {
-  hasPings = true;
   #url;
   #prefix;
   #session;
   #streams;
-  /** @type {Set<Waiting>} */
-  #waiting = new Set();
-  #silence = 0;
-  #isPinging = false;
-  /** @type {NodeJS.Timeout | undefined} It keeps the process running while a request is out. */
-  #timer;
+  #watch = new Watch(
+    () => this.#ping(),
+    () => this.#session.destroy(),
+  );
+  #uploads = 0;
+  /** @type {Set<() => void>} Each starts a request that waits for its turn. */
+  #queued = new Set();
 
   /**
    * @param {string} url
@@ -47,11 +48,11 @@ export class Http2 {
   }
 
   get isSilent() {
-    return this.#silence >= SILENT_MS;
+    return this.#watch.isSilent;
   }
 
   get isFull() {
-    return this.#waiting.size >= this.#streams;
+    return this.#watch.size >= this.#streams;
   }
 
   /**
@@ -59,37 +60,72 @@ export class Http2 {
    * @param {Patience} patience
    * @returns {Promise<Reply>}
    */
-  send({ method, path, headers, body, signal }, patience) {
-    const length = Buffer.byteLength(body);
+  send(message, patience) {
+    const { method, path, headers, body, signal } = asHttp(message);
+    const bytes = Buffer.from(body);
     const head = {
       ":method": method,
       ":path": this.#prefix + path,
       ...headers,
-      "content-length": length,
+      "content-length": bytes.length,
       // A key never repeats, and would push the token out of the table of headers.
       [sensitiveHeaders]: ["idempotency-key"],
     };
-    const stream = this.#session.request(head, { endStream: length === 0 });
-    if (length > 0) stream.end(body);
-    return new Promise((resolve) => {
+    return new Promise((resolve, reject) => {
+      /** @type {ClientHttp2Stream | undefined} */
+      let stream;
       const end = (/** @type {Reply} */ reply) => {
-        this.#waiting.delete(waiting);
-        if (this.#waiting.size === 0) this.#timer?.unref();
+        this.#watch.remove(waiting);
         resolve(reply);
       };
+      const start = () => {
+        if (!this.isOpen) return end(notApplied(`${this.#url} takes no more requests`));
+        try {
+          stream = this.#session.request(head, { endStream: bytes.length === 0 });
+        } catch (error) {
+          this.#watch.remove(waiting);
+          return reject(error);
+        }
+        this.#read(stream, end);
+        if (bytes.length > SMALL_BODY_BYTES) this.#upload(stream, bytes);
+        else if (bytes.length > 0) stream.end(bytes);
+      };
       const giveUp = () => {
-        end(outcomeUnknown(`${this.#url} gave no reply in time`));
-        stream.close(constants.NGHTTP2_CANCEL);
+        const failure = this.#queued.delete(start) ? notApplied : outcomeUnknown;
+        end(failure(`${this.#url} gave no reply in time`));
+        stream?.close(constants.NGHTTP2_CANCEL);
       };
       const waiting = { patience, waited: 0, signal, giveUp };
-      this.#waiting.add(waiting);
-      (this.#timer ??= setInterval(() => this.#tick(), TICK_MS)).ref();
-      this.#read(stream, end);
+      this.#watch.add(waiting);
+      if (bytes.length <= SMALL_BODY_BYTES || this.#uploads < UPLOADS_AT_ONCE) start();
+      else this.#queued.add(start);
     });
   }
 
   close() {
     this.#session.close();
+  }
+
+  /**
+   * @param {ClientHttp2Stream} stream
+   * @param {Buffer} body
+   */
+  async #upload(stream, body) {
+    this.#uploads++;
+    const closed = new Promise((resolve) => stream.once("close", resolve));
+    for (let at = 0; at < body.length && !stream.closed; at += PIECE_BYTES) {
+      const [piece, began] = [body.subarray(at, at + PIECE_BYTES), performance.now()];
+      await Promise.race([closed, new Promise((resolve) => stream.write(piece, resolve))]);
+      if (!stream.closed && performance.now() - began >= BLOCKED_WRITE_MS)
+        this.#watch.noteSignOfLife();
+    }
+    stream.end();
+    this.#uploads--;
+    for (const start of this.#queued) {
+      if (this.#uploads === UPLOADS_AT_ONCE) break;
+      this.#queued.delete(start);
+      start();
+    }
   }
 
   /**
@@ -104,12 +140,13 @@ export class Http2 {
     let status = 0;
     let isWhole = false;
     stream.on("response", (head) => {
-      [status, this.#silence] = [Number(head[":status"]), 0];
+      status = Number(head[":status"]);
+      this.#watch.noteSignOfLife();
       for (const name in head) if (name !== ":status") headers[name] = String(head[name]);
     });
     stream.on("data", (/** @type {Buffer} */ piece) => {
       pieces.push(piece);
-      this.#silence = 0;
+      this.#watch.noteSignOfLife();
     });
     // After a GOAWAY, Node takes a reset of the connection for a plain end, and ends its streams so.
     stream.on("end", () => {
@@ -130,27 +167,9 @@ export class Http2 {
     });
   }
 
-  #tick() {
-    if (this.#waiting.size === 0 && !this.#isPinging) {
-      clearInterval(this.#timer);
-      [this.#timer, this.#silence] = [undefined, 0];
-      return;
-    }
-    this.#silence += TICK_MS;
-    if (this.#silence >= PING_AFTER_MS && !this.#isPinging && !this.#session.destroyed)
-      this.#ping();
-    for (const waiting of this.#waiting) {
-      const { silence, total } = waiting.patience;
-      waiting.waited += TICK_MS;
-      const isOverdue = this.#silence >= Math.min(silence, DEAD_MS) || waiting.waited >= total;
-      if (isOverdue || waiting.signal?.aborted) waiting.giveUp();
-    }
-    if (this.#silence >= DEAD_MS) this.#session.destroy();
-  }
-
   #ping() {
-    this.#isPinging = true;
+    if (this.#session.destroyed) return this.#watch.notePong();
     // Node sends no ping on a session that is closing, so then there is no silence to go by.
-    this.#session.ping(() => ([this.#isPinging, this.#silence] = [false, 0]));
+    this.#session.ping(() => this.#watch.notePong());
   }
 }

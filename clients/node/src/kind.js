@@ -12,7 +12,8 @@
  * @param {import("./message.js").Message} message
  * @returns {Kind}
  */
-export function kindOf({ method, path, body }) {
+export function kindOf({ method, path, body, run }) {
+  if (run) return run.isLoneSelect ? "harmless" : "whole";
   if (method !== "POST") return "harmless";
   if (/\/v1\/(execute|batch)$/.test(path)) return "whole";
   try {
@@ -29,7 +30,12 @@ export function kindOf({ method, path, body }) {
 
 /** @param {any[]} requests */
 function isLoneSelect(requests) {
-  return requests.length === 2 && /^\s*select\b/i.test(requests[0].stmt?.sql ?? "");
+  return requests.length === 2 && isSelect(requests[0].stmt?.sql ?? "");
+}
+
+/** @param {string} sql */
+export function isSelect(sql) {
+  return /^\s*select\b/i.test(sql);
 }
 
 /**

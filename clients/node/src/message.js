@@ -7,17 +7,30 @@
  * @property {string} database
  * @property {Record<string, string>} headers
  * @property {string} body
+ * @property {import("./run.js").Run} [run] In place of a body. The path is then the database's own.
  * @property {AbortSignal} [signal]
  *
  * @typedef {object} Reply
  * @property {number} status
  * @property {Record<string, string>} headers
  * @property {Buffer<ArrayBuffer>} body
+ * @property {Columns[]} [columns] The connection's slots, if the body is rows and not JSON.
+ *
+ * @typedef {{name: string | null, decltype: string | null}[]} Columns
  *
  * @typedef {object} Patience When to give up on one try, in milliseconds.
  * @property {number} silence For a connection that answers nothing, not even a ping.
  * @property {number} total
  */
+
+/**
+ * @param {Message} message
+ * @returns {Message}
+ */
+export function asHttp(message) {
+  const { run, path } = message;
+  return run ? { ...message, path: `${path}v2/pipeline`, body: run.toPipeline() } : message;
+}
 
 /** @param {string} cause */
 export function notApplied(cause) {

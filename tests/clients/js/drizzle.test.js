@@ -10,7 +10,7 @@ import { describe, test } from "node:test";
 import { createDatabase, now, runTool } from "./cluster.js";
 import * as first from "./drizzle/schema-1.js";
 import * as second from "./drizzle/schema-2.js";
-import { createFetch } from "./packed.js";
+import { createFetch, createOwnClient } from "./packed.js";
 
 const ways = { migrate: [["generate"], ["migrate"]], push: [["push"]] };
 
@@ -23,6 +23,20 @@ test("queries, batches and transactions go through the package", async (t) => {
   const names = await db.select({ name: first.customers.name }).from(first.customers);
   assert.deepEqual(names, [{ name: "Ada" }, { name: "Bo" }]);
   assert.equal(fetch.mock.callCount(), 5);
+});
+
+test("they go through the package's client too", async () => {
+  const db = drizzle({ client: createOwnClient(await createDatabase()) });
+  await db.run(sql`CREATE TABLE customers (id INTEGER PRIMARY KEY, name TEXT)`);
+  await db.batch([db.insert(first.customers).values({ name: "Ada" })]);
+  await db.transaction((tx) => tx.insert(first.customers).values({ name: "Bo" }));
+  await assert.rejects(
+    db.insert(first.customers).values({ id: 1, name: "Cy" }),
+    (/** @type {any} */ error) => error.cause.code === "SQLITE_CONSTRAINT",
+  );
+  const names = await db.select({ name: first.customers.name }).from(first.customers);
+  assert.deepEqual(names, [{ name: "Ada" }, { name: "Bo" }]);
+  assert.deepEqual(await db.get(sql`SELECT count(*) AS n FROM customers`), { n: 2 });
 });
 
 describe("drizzle-kit", { concurrency: true }, () => {

@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { createDatabase, manage, regions } from "./cluster.js";
 import { INSERT } from "./failures.js";
 import { nodes, restart, until } from "./nodes.js";
-import { createFetch } from "./packed.js";
+import { createFetch, createOwnClient } from "./packed.js";
 
 /** @import { Client } from "@libsql/client" */
 /** @import { Node } from "./nodes.js" */
@@ -52,7 +52,7 @@ function testFault(what, fault) {
     let isOver = false;
     t.after(() => (isOver = true));
     const writers = databases.map(async ({ url }, place) => {
-      const db = createClient({ url, authToken, fetch });
+      const db = (place % 2 ? createOwnClient : createClient)({ url, authToken, fetch });
       for (; !isOver; written[place]++) await WAYS[place % WAYS.length](db, written[place]);
       const { rows } = await db.execute("SELECT what FROM entries ORDER BY rowid");
       assert.deepEqual(

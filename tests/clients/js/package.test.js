@@ -6,37 +6,14 @@ import { once } from "node:events";
 import http from "node:http";
 import http2 from "node:http2";
 import net from "node:net";
+import { pipeline } from "node:stream";
 import { test } from "node:test";
 import { createDatabase, manage, regions } from "./cluster.js";
 import { INSERT, entries, withEntries } from "./failures.js";
-import { createFetch } from "./packed.js";
+import { createFetch, createOwnClient } from "./packed.js";
+import { WAYS, watch } from "./package-ways.js";
 
 /** @import { TestContext } from "node:test" */
-
-/**
- * Notes the package's dials and posts, and breaks the connection of the next `cuts` replies.
- * @param {TestContext} t
- */
-function watch(t) {
-  /** @type {{dials: string[], posts: {origin: string, key: unknown}[], cuts: number}} */
-  const seen = { dials: [], posts: [], cuts: 0 };
-  const { connect } = http2;
-  t.mock.method(http2, "connect", (/** @type {string} */ origin, /** @type {any} */ options) => {
-    seen.dials.push(origin);
-    const session = connect(origin, options);
-    const request = session.request.bind(session);
-    session.request = (/** @type {any} */ headers, options) => {
-      const stream = request(headers, options);
-      if (headers[":method"] !== "POST") return stream;
-      seen.posts.push({ origin, key: headers["idempotency-key"] });
-      if (seen.cuts === 0) return stream;
-      seen.cuts--;
-      return stream.on("response", () => session.destroy(new Error("cut")));
-    };
-    return session;
-  });
-  return seen;
-}
 
 /**
  * @param {TestContext} t
@@ -58,61 +35,65 @@ async function leads(origin, { name, authToken }) {
   return (await fetch(`${origin}/db/${name}/v1/execute`, { method: "POST", headers, body })).ok;
 }
 
-test(
-  "it finds the leader with a database's token, and follows a move",
-  { timeout: 60_000 },
-  async (t) => {
-    const [seen, db] = [watch(t), await createDatabase()];
-    const client = createClient({ ...db, fetch: createFetch(), concurrency: 500 });
-    for (const region of await regions()) {
-      await manage("POST", `/v1/databases/${db.name}/move`, { region });
-      let origins;
-      do {
-        seen.posts.length = 0;
-        await Promise.all(Array.from({ length: 500 }, () => client.execute("SELECT 1")));
-        origins = [...new Set(seen.posts.map((post) => post.origin))];
-      } while (origins.length > 1 || !(await leads(origins[0], db)));
-    }
-    assert.deepEqual(seen.dials, [...new Set(seen.dials)]);
-    assert.ok(seen.posts.every((post) => !post.key));
-  },
-);
-
-test("a write or a commit whose replies are lost is applied once", async (t) => {
-  const [seen, db] = [watch(t), await withEntries()];
-  const client = createClient({ ...db, fetch: createFetch() });
-  const losingTwo = async (/** @type {() => Promise<unknown>} */ send) => {
-    [seen.cuts, seen.posts.length] = [2, 0];
-    await send();
-    assert.deepEqual(
-      seen.posts.map((post) => post.key),
-      Array(3).fill(seen.posts[0].key),
-    );
-  };
-  await losingTwo(() => client.execute(INSERT, ["a"]));
-  await losingTwo(() => client.batch([{ sql: INSERT, args: ["b"] }], "write"));
-  await losingTwo(() => client.executeMultiple("SELECT 1; INSERT INTO entries VALUES ('c')"));
-  await losingTwo(() =>
-    client.execute("WITH n AS (SELECT 'd') INSERT INTO entries SELECT * FROM n"),
+for (const way of WAYS) {
+  test(
+    `${way.name}, it finds the leader with a database's token, and follows a move`,
+    { timeout: 60_000 },
+    async (t) => {
+      const [seen, db] = [watch(t, way), await createDatabase()];
+      const client = way.createClient({ ...db, fetch: createFetch(), concurrency: 500 });
+      for (const region of await regions()) {
+        await manage("POST", `/v1/databases/${db.name}/move`, { region });
+        let origins;
+        do {
+          seen.posts.length = 0;
+          await Promise.all(Array.from({ length: 500 }, () => client.execute("SELECT 1")));
+          origins = [...new Set(seen.posts.map((post) => post.origin))];
+        } while (origins.length > 1 || !(await leads(origins[0], db)));
+      }
+      assert.deepEqual(seen.dials, [...new Set(seen.dials)]);
+      assert.ok(seen.posts.every((post) => !post.key && post.form === way.form));
+    },
   );
-  const transaction = await client.transaction("deferred");
-  await losingTwo(() => transaction.execute("SELECT 1"));
-  await transaction.execute({ sql: INSERT, args: ["e"] });
-  await losingTwo(() => transaction.commit());
-  assert.deepEqual(await entries(db), [..."abcde"]);
-});
 
-test("a statement within a transaction is never sent twice", async (t) => {
-  const [seen, db] = [watch(t), await withEntries()];
-  const transaction = await createClient({ ...db, fetch: createFetch() }).transaction("write");
-  await transaction.execute({ sql: INSERT, args: ["a"] });
-  seen.cuts = 1;
-  await assert.rejects(transaction.execute({ sql: INSERT, args: ["b"] }), {
-    code: "OUTCOME_UNKNOWN",
+  test(`${way.name}, a write or a commit whose replies are lost is applied once`, async (t) => {
+    const [seen, db] = [watch(t, way), await withEntries()];
+    const client = way.createClient({ ...db, fetch: createFetch() });
+    const losingTwo = async (/** @type {() => Promise<unknown>} */ send) => {
+      [seen.cuts, seen.posts.length] = [2, 0];
+      await send();
+      assert.deepEqual(
+        seen.posts.map((post) => post.key),
+        Array(3).fill(seen.posts[0].key),
+      );
+    };
+    await losingTwo(() => client.execute(INSERT, ["a"]));
+    await losingTwo(() => client.batch([{ sql: INSERT, args: ["b"] }], "write"));
+    await losingTwo(() => client.executeMultiple("SELECT 1; INSERT INTO entries VALUES ('c')"));
+    await losingTwo(() =>
+      client.execute("WITH n AS (SELECT 'd') INSERT INTO entries SELECT * FROM n"),
+    );
+    const transaction = await client.transaction("deferred");
+    await losingTwo(() => transaction.execute("SELECT 1"));
+    await transaction.execute({ sql: INSERT, args: ["e"] });
+    await losingTwo(() => transaction.commit());
+    assert.deepEqual(await entries(db), [..."abcde"]);
   });
-  await assert.rejects(transaction.commit());
-  assert.deepEqual(await entries(db), []);
-});
+
+  test(`${way.name}, a statement within a transaction is never sent twice`, async (t) => {
+    const [seen, db] = [watch(t, way), await withEntries()];
+    const transaction = await way
+      .createClient({ ...db, fetch: createFetch() })
+      .transaction("write");
+    await transaction.execute({ sql: INSERT, args: ["a"] });
+    seen.cuts = 1;
+    await assert.rejects(transaction.execute({ sql: INSERT, args: ["b"] }), {
+      code: "OUTCOME_UNKNOWN",
+    });
+    await assert.rejects(transaction.commit());
+    assert.deepEqual(await entries(db), []);
+  });
+}
 
 test("a proxy's failure is never taken to mean that a request was not applied", async (t) => {
   let [status, posts] = [0, 0];
@@ -174,4 +155,37 @@ test("it works through a proxy that has no HTTP/2 and takes a path off", async (
   const url = `${await listen(t, proxy)}/sql/db/${db.name}/`;
   await createClient({ ...db, url, fetch: createFetch() }).execute(INSERT, ["a"]);
   assert.deepEqual(await entries(db), ["a"]);
+});
+
+test("it falls back to HTTP where a proxy hangs up on WebSockets", async (t) => {
+  const db = await withEntries();
+  const proxy = net.createServer((client) =>
+    client.once("data", (first) => {
+      if (first.includes("/direct")) return client.destroy();
+      const edge = net.connect(Number(new URL(db.url).port), "127.0.0.1");
+      edge.write(first);
+      pipeline(client, edge, client, () => {});
+    }),
+  );
+  const [url, fetch] = [`${await listen(t, proxy)}/db/${db.name}/`, createFetch()];
+  t.after(fetch.close);
+  await createOwnClient({ ...db, url, fetch }).execute(INSERT, ["a"]);
+  assert.deepEqual(await entries(db), ["a"]);
+});
+
+test("repeats of refused requests are held to a budget, and all get through afterwards", async (t) => {
+  const [REQUESTS, REFUSING_MS] = [2000, 3000];
+  let [refused, began] = [0, 0];
+  const server = http2.createServer((_, reply) => {
+    began ||= Date.now();
+    if (Date.now() - began >= REFUSING_MS) return void reply.end("{}");
+    refused++;
+    reply.writeHead(503).end('{"code":"UNAVAILABLE"}');
+  });
+  const [url, fetch] = [`${await listen(t, server)}/db/a/v1/execute`, createFetch()];
+  t.after(fetch.close);
+  const send = async () => (await fetch(url, { method: "POST", body: "{}" })).status;
+  const statuses = await Promise.all(Array.from({ length: REQUESTS }, send));
+  assert.deepEqual(new Set(statuses), new Set([200]));
+  assert.ok(refused <= REQUESTS + 1000 + REFUSING_MS / 10 + 1, `${refused} were refused`);
 });

@@ -1,7 +1,7 @@
 // The package in clients/node, as an app gets it: packed, and installed from the archive.
 
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, rmSync, symlinkSync } from "node:fs";
 import { createRequire } from "node:module";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -16,8 +16,17 @@ npm(
   `./${npm("pack", join(import.meta.dirname, "../../../clients/node"))}`,
 );
 
-/** @type {typeof import("../../../clients/node/src/types.js")} */
-const installed = await import(createRequire(join(cwd, "app.js")).resolve("@tidewater/fetch"));
+symlinkSync(
+  join(import.meta.dirname, "../node_modules/@libsql"),
+  join(cwd, "node_modules/@libsql"),
+);
+
+const { resolve } = createRequire(join(cwd, "app.js"));
+/** @type {typeof import("../../../clients/node/src/types/index.js")} */
+const index = await import(resolve("@tidewater/fetch"));
+/** @type {typeof import("../../../clients/node/src/types/client.js")} */
+const client = await import(resolve("@tidewater/fetch/client"));
 rmSync(cwd, { recursive: true });
 
-export const { createFetch } = installed;
+export const { createFetch } = index;
+export const { createClient: createOwnClient } = client;

@@ -8,7 +8,7 @@ import { createRequire } from "node:module";
 import { describe, test } from "node:test";
 import { createDatabase, manage, now, runTool } from "./cluster.js";
 import { holdOpen, testFailures } from "./failures.js";
-import { createFetch } from "./packed.js";
+import { createFetch, createOwnClient } from "./packed.js";
 
 // Generating a client never runs the schema engine. Naming one stops Prisma from downloading it.
 const offline = { PRISMA_SCHEMA_ENGINE_BINARY: process.execPath, CHECKPOINT_DISABLE: "1" };
@@ -16,13 +16,13 @@ await runTool("prisma", ["prisma", "generate", "--schema", "schema.prisma"], off
 const { PrismaClient } = createRequire(import.meta.url)("@prisma/client");
 
 /** @param {Function} [fetch] */
-async function useIt(fetch) {
+async function useIt(fetch, Adapter = PrismaLibSql) {
   const app = `app-${randomUUID()}`;
   const sql = await readFile(new URL("prisma/migration.sql", import.meta.url), "utf8");
   await manage("PUT", `/v1/apps/${app}/versions/1`, { sql });
   const { url, authToken } = await createDatabase(app);
   const open = (path = "") =>
-    new PrismaClient({ adapter: new PrismaLibSql({ url: url + path, authToken, fetch }) });
+    new PrismaClient({ adapter: new Adapter({ url: url + path, authToken, fetch }) });
   const prisma = open();
 
   const job = { due: new Date("2027-01-05T14:03:00Z"), photo: Uint8Array.from([1, 2]) };
@@ -50,6 +50,14 @@ test("the same through the package", async (t) => {
   await useIt(fetch);
   assert.ok(fetch.mock.callCount() > 10);
 });
+
+test("the same through the package's client", () =>
+  useIt(
+    createFetch(),
+    class extends PrismaLibSql {
+      createClient = createOwnClient;
+    },
+  ));
 
 describe("no part of a transaction commits", { concurrency: 2 }, () => {
   testFailures("Prisma", ({ url, authToken }) => {

@@ -82,6 +82,11 @@ fn the_package_finds_leaders_and_sends_again_only_what_is_safe() {
 }
 
 #[test]
+fn the_packages_client_answers_as_libsqls_does() {
+    run("js", &["node", "--test", "js/package-client.test.js"]);
+}
+
+#[test]
 fn the_package_fails_no_request_and_doubles_no_write_as_edges_fail() {
     run("js", &["node", "--test", "js/package-faults.test.js"]);
 }
