@@ -11,6 +11,14 @@ pub fn encode<'a>(statements: impl IntoIterator<Item = (&'a str, Vec<Cell<'a>>)>
     pipeline(None, &requests.chain([Request::Close]).collect::<Vec<_>>())
 }
 
+/// Runs one statement alone, or several as one transaction.
+pub fn encode_as_one(statements: Vec<(&str, Vec<Cell<'_>>)>) -> Vec<u8> {
+    match statements.len() {
+        1 => encode(statements),
+        _ => encode_transaction(statements.into_iter()),
+    }
+}
+
 /// Runs the statements as one transaction, in one batch.
 pub fn encode_transaction<'a>(steps: impl Iterator<Item = (&'a str, Vec<Cell<'a>>)>) -> Vec<u8> {
     let steps = [("BEGIN IMMEDIATE", Vec::new())].into_iter().chain(steps);

@@ -22,7 +22,7 @@ use crate::http::{Endpoint, Pool};
 use crate::nodes::{Nodes, Setup};
 use crate::orm::Dialect;
 use crate::phases::timed;
-use crate::rows::migration;
+use crate::rows::{Cell, migration};
 use crate::table::Table;
 use crate::traffic::{self, PastReads, Stop, Target, Traffic, on_threads};
 use crate::{Options, cpu, hrana};
@@ -308,7 +308,8 @@ impl Tidewater {
         let all = &self.app_servers;
         let count = APP_SERVERS_IN_A_REGION.div_ceil(threads);
         let regions = self.layout.regions.iter().flat_map(|it| std::iter::repeat_n(&it.0, count));
-        let starts = regions.map(|it| AppServer::connect(it, &all.edges, all.take(), retry_for));
+        let starts =
+            regions.map(|it| AppServer::connect(it, &all.edges, all.take(), (kind, retry_for)));
         let app_servers = futures::future::join_all(starts).await;
         Edges { layout: self.layout.clone(), pools: Vec::new(), app_servers }
     }
@@ -423,15 +424,15 @@ impl Edges {
         &self,
         (db, view): (u32, &str),
         key: Option<uuid::Uuid>,
-        body: Vec<u8>,
+        statements: Vec<(&str, Vec<Cell<'_>>)>,
         on_outcome: impl FnOnce(Result<Vec<Answer<'_>>, Failure>),
     ) {
         let (Layout { regions, prefix, .. }, region) = (&*self.layout, self.layout.region_of(db));
         let in_a_region = self.app_servers.len() / regions.len();
         let server = &self.app_servers[region * in_a_region + rand::random_range(0..in_a_region)];
-        let path = format!("/db/{prefix}-{db}/{view}v2/pipeline");
-        match server.post(db, &Message { path, key, body: body.into() }).await {
-            Ok(reply) => on_outcome(hrana::decode((reply.status, &reply.body))),
+        let path = format!("/db/{prefix}-{db}/{view}");
+        match server.post(db, &Message { path, key, statements }).await {
+            Ok(reply) => on_outcome(reply.answers()),
             Err(failure) => on_outcome(Err(failure)),
         }
     }
@@ -483,10 +484,7 @@ impl traffic::Client for Edges {
     ) {
         let step =
             |step: &Request| (&*self.layout.statements[step.statement], fleet.parameters(step));
-        let body = match request.steps().count() {
-            1 => hrana::encode([step(request)]),
-            _ => hrana::encode_transaction(request.steps().map(step)),
-        };
+        let statements = Vec::from_iter(request.steps().map(step));
         let view = request.version.map(|version| format!("schema/{version}/")).unwrap_or_default();
         let key = || uuid::Builder::from_random_bytes(rand::random()).into_uuid();
         let on_outcome = |outcome: Result<Vec<Answer<'_>>, Failure>| {
@@ -498,10 +496,10 @@ impl traffic::Client for Edges {
         let place = (request.place.db, &*view);
         if self.app_servers.is_empty() {
             let key = (self.layout.has_keys && request.is_write()).then(key);
-            self.post(place, key, &body, on_outcome).await;
+            self.post(place, key, &hrana::encode_as_one(statements), on_outcome).await;
         } else {
-            let statements = request.steps().map(|step| &*self.layout.statements[step.statement]);
-            self.post_by_package(place, needs_key(statements).then(key), body, on_outcome).await;
+            let key = needs_key(statements.iter().map(|(sql, _)| *sql)).then(key);
+            self.post_by_package(place, key, statements, on_outcome).await;
         }
     }
 }

@@ -1,16 +1,25 @@
 //! One app server that uses the package in `clients/node`, and does no more than that does.
 //!
-//! It has one HTTP/2 connection to each edge that it uses. It learns a database's leader only from its
+//! It has one connection to each edge that it uses. It learns a database's leader only from its
 //! own replies, and until then asks a random edge of its region. What it sends in one turn leaves
 //! together, as in Node. Only under a scenario does it repeat a request as the package would, since in
 //! any other run a failure must show.
 
+mod budget;
+mod direct;
 mod edge;
+mod http2;
+mod message;
+mod watch;
 
+pub use message::Message;
+
+use crate::clients::ClientKind;
 use crate::fleet::Failure;
 use crate::http::{CANT_CONNECT, Endpoint};
-use bytes::Bytes;
+use budget::RetryBudget;
 use edge::Edge;
+use message::Reply;
 use rand::seq::IteratorRandom;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -35,18 +44,7 @@ pub struct AppServer {
     edges: Vec<Rc<Edge>>,
     leaders: Leaders,
     retry_for: Duration,
-}
-
-pub struct Message {
-    pub path: String,
-    pub key: Option<uuid::Uuid>,
-    pub body: Bytes,
-}
-
-pub struct Reply {
-    pub status: u16,
-    pub body: Bytes,
-    leader: Option<u64>,
+    retries: RetryBudget,
 }
 
 impl AppServer {
@@ -55,16 +53,17 @@ impl AppServer {
         region: &str,
         edges: &[(String, Endpoint)],
         leaders: Leaders,
-        retry_for: Duration,
+        (kind, retry_for): (ClientKind, Duration),
     ) -> Self {
-        let edges: Vec<_> = edges.iter().map(|(region, edge)| Edge::new(region, edge)).collect();
+        let edges: Vec<_> =
+            edges.iter().map(|(region, edge)| Edge::new(region, edge, kind)).collect();
         let near = edges.iter().filter(|edge| edge.region == region);
         futures::future::join_all(near.filter_map(|edge| edge.dial_if_due(true))).await;
-        Self { region: region.into(), edges, leaders, retry_for }
+        Self { region: region.into(), edges, leaders, retry_for, retries: RetryBudget::new() }
     }
 
     /// Every request of the benchmark is a lone read or has a key, so any may be repeated.
-    pub async fn post(&self, db: u32, message: &Message) -> Result<Reply, Failure> {
+    pub async fn post(&self, db: u32, message: &Message<'_>) -> Result<Reply, Failure> {
         let deadline = Instant::now() + self.retry_for;
         let (mut tries, mut failed, mut may_be_applied) = (0, None, false);
         loop {
@@ -78,8 +77,14 @@ impl AppServer {
                 Err(Failure::Unknown(_)) => (true, false),
                 Err(Failure::Refused(_)) => (false, true),
             };
-            if !(is_unknown || is_refused) || Instant::now() >= deadline {
-                return match may_be_applied && !outcome.as_ref().is_ok_and(Reply::settles) {
+            if !(is_unknown || is_refused) {
+                self.retries.note_answer(tries > 0);
+            }
+            if !(is_unknown || is_refused) || !self.wait_to_repeat(tries, deadline).await {
+                // A refusal may come before its key is looked up, so only an answer speaks for all tries.
+                return match may_be_applied
+                    && !outcome.as_ref().is_ok_and(|it| it.answers().is_ok())
+                {
                     true => {
                         Err(Failure::Unknown("one try had no reply, and the last failed".into()))
                     }
@@ -87,23 +92,35 @@ impl AppServer {
                 };
             }
             may_be_applied |= is_unknown && message.key.is_some();
-            if tries > 0 {
-                let pause = Duration::from_millis((10 << tries.min(7)).min(1000));
-                tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
-            }
             tries += 1;
         }
+    }
+
+    /// Says whether there may be another try.
+    async fn wait_to_repeat(&self, tries: u32, deadline: Instant) -> bool {
+        for step in (tries..).take_while(|_| Instant::now() < deadline) {
+            if step > 0 {
+                let pause = Duration::from_millis((10 << step.min(7)).min(1000));
+                tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+            }
+            if self.retries.take() {
+                return true;
+            }
+        }
+        false
     }
 
     async fn try_at(
         &self,
         edge: usize,
         db: u32,
-        message: &Message,
+        message: &Message<'_>,
         tries: u32,
     ) -> Result<Reply, Failure> {
+        let is_other = |(place, it): (usize, &Rc<Edge>)| place != edge && it.is_answering();
         let silence = match self.retry_for.is_zero() {
             true => Duration::MAX,
+            false if tries == 0 && self.edges.iter().enumerate().any(is_other) => watch::SILENT,
             false => FIRST_SILENCE * (1 << tries.min(3)),
         };
         let reply = self.edges[edge].send(message, silence).await?;
@@ -142,13 +159,6 @@ impl AppServer {
             let there = there.inspect(|place| drop(self.edges[*place].dial_if_due(false)));
             there.filter(|place| is_fit(*place)).choose(&mut rand::rng())
         })
-    }
-}
-
-impl Reply {
-    /// Whether it speaks for the earlier tries too. A refusal may come before its key is looked up.
-    fn settles(&self) -> bool {
-        crate::hrana::decode((self.status, &self.body)).is_ok()
     }
 }
 
