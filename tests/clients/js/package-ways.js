@@ -1,6 +1,7 @@
 // The ways in which the package reaches an edge, and a tap on its sockets that sees them all.
 
 import { createClient } from "@libsql/client";
+import { AsyncLocalStorage } from "node:async_hooks";
 import http2 from "node:http2";
 import net from "node:net";
 import { createOwnClient } from "./packed.js";
@@ -26,9 +27,13 @@ export function watch(t, way) {
   /** @type {{dials: string[], posts: {origin: string, key: unknown, form: string}[], cuts: number}} */
   const seen = { dials: [], posts: [], cuts: 0 };
   const isCut = () => seen.cuts > 0 && seen.cuts-- > 0;
+  // An earlier test's clients may still be dialling.
+  const thisTest = new AsyncLocalStorage();
+  thisTest.enterWith(true);
 
   const [dialHttp2, dial] = [http2.connect, net.connect];
   t.mock.method(http2, "connect", (/** @type {string} */ origin, /** @type {any} */ options) => {
+    if (!thisTest.getStore()) return dialHttp2(origin, options);
     if (way.form === "HTTP/2") seen.dials.push(origin);
     const session = dialHttp2(origin, options);
     const request = session.request.bind(session);
@@ -44,6 +49,7 @@ export function watch(t, way) {
   t.mock.method(net, "connect", (/** @type {any} */ to) => {
     /** @type {any} */
     const socket = dial(to);
+    if (!thisTest.getStore()) return socket;
     const [origin, write, emit] = [`http://${to.host}:${to.port}`, socket.write, socket.emit];
     let isDirect = false;
     socket.write = (/** @type {any} */ bytes, /** @type {unknown[]} */ ...rest) => {
