@@ -266,6 +266,7 @@ impl State {
                     widths.resize(widths.len().max(slot + 1), 0);
                     widths[slot] = count_columns(json)?;
                 }
+                Some(FromEdge::BrokenOff { id }) => drop(self.calls.remove(&id)),
                 Some(FromEdge::Closing) => self.is_closing = true,
                 None => {}
             }
