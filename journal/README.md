@@ -25,6 +25,7 @@ bug, named after its symptom.
 - [One range of LSNs for each name](reused-names.md)
 - [Sync at the home](sync-at-the-home.md)
 - [Clients of our own, for phones and for Python](sync-client.md)
+- [Syncing only a user's own rows](own-rows.md)
 - [Sync with unmodified clients](sync.md)
 - [Whose push it is](whose-push.md)
 - [Notes that complete a push](push-notes.md)

@@ -37,6 +37,7 @@ export interface End {
 
 export type Line =
   | { type: "snapshot"; schema: Schema }
+  | { type: "clear"; table: number }
   | { type: "delete"; table: number; keys: Cell[][] }
   | { type: "rows"; table: number; rows: Cell[][] }
   | { type: "error"; code: string; message: string }

@@ -7,6 +7,7 @@ import { Inbox } from "./inbox.js";
 import { dropFinished, idsWhere, rebase } from "./outbox.js";
 import type { End, Line } from "./protocol.js";
 import { applyOp, insertRows } from "./rows.js";
+import { quote } from "./sql.js";
 import { beginSnapshot, endSnapshot } from "./tables.js";
 
 export interface Pull {
@@ -114,6 +115,8 @@ async function applyLines(file: File, inbox: Inbox): Promise<void> {
     if (line.type === "snapshot") {
       schema = await beginSnapshot(file, line.schema);
       isSnapshot = true;
+    } else if (line.type === "clear") {
+      await file.driver.exec(`DELETE FROM ${quote(tableOf(schema, line.table).name)}`);
     } else if (line.type === "delete") {
       const table = tableOf(schema, line.table);
       for (const key of line.keys)

@@ -25,6 +25,13 @@ pub enum Scope {
         #[serde(default)]
         history: bool,
     },
+    /// Syncing one user's rows of one database, and nothing else.
+    Sync {
+        db: DbId,
+        name: Arc<str>,
+        user: Arc<str>,
+        read_only: bool,
+    },
     /// One app's databases and their past, creating them, and making their tokens.
     App {
         app: AppId,
@@ -50,7 +57,7 @@ pub enum Scope {
 impl Scope {
     /// The database of a token that is for just one.
     pub fn database(&self) -> Option<DbId> {
-        if let Self::Database { db, .. } = self { Some(*db) } else { None }
+        if let Self::Database { db, .. } | Self::Sync { db, .. } = self { Some(*db) } else { None }
     }
 }
 
@@ -62,6 +69,13 @@ impl std::fmt::Display for Scope {
             Self::Database { name, read_only, history, .. } => {
                 let read_only = if *read_only { " read-only" } else { "" };
                 write!(f, "db {name}{read_only}{}", if *history { " history" } else { "" })
+            }
+            Self::Sync { name, user, read_only, .. } => {
+                write!(
+                    f,
+                    "db {name} sync user {user}{}",
+                    if *read_only { " read-only" } else { "" }
+                )
             }
             Self::App { name, manage: false, .. } => write!(f, "app {name}"),
             Self::App { name, .. } => write!(f, "app {name} manage"),
@@ -139,12 +153,21 @@ impl Grant {
     }
 
     pub fn check_name(name: &str) -> Result<()> {
+        Self::check_line("name", name)
+    }
+
+    pub fn check_user(user: &str) -> Result<()> {
+        Self::check_line("user", user)
+    }
+
+    fn check_line(what: &str, name: &str) -> Result<()> {
         let is_sized = !name.trim().is_empty() && name.chars().count() <= NAME_CHARACTERS;
         if is_sized && !name.contains(char::is_control) {
             return Ok(());
         }
-        Err(Code::BadRequest
-            .error(format!("a token's name must be one line of 1 to {NAME_CHARACTERS} characters")))
+        Err(Code::BadRequest.error(format!(
+            "a token's {what} must be one line of 1 to {NAME_CHARACTERS} characters"
+        )))
     }
 
     /// For a route whose handler goes on to call [`Grant::check_app`].
@@ -231,11 +254,19 @@ impl Grant {
         }
     }
 
+    /// What the calls of sync may do for the caller, and the user whose rows they must keep to, if any.
+    pub fn for_sync(mut self) -> (Self, Option<Arc<str>>) {
+        let Scope::Sync { db, name, user, read_only } = self.scope else { return (self, None) };
+        self.scope = Scope::Database { db, name, read_only, history: false };
+        (self, Some(user))
+    }
+
     /// The error for a caller who needs the token that `tidewater token create OPTIONS` makes.
     pub fn forbidden(&self, options: &str) -> Error {
         let has = match &self.scope {
             Scope::Admin => "the cluster".into(),
             Scope::Database { name, .. } => format!("database {name}"),
+            Scope::Sync { name, .. } => format!("syncing one user's rows of database {name}"),
             Scope::App { name, .. } => format!("the databases of app {name}"),
             Scope::Lake { app, .. } => format!("the lake of app {app}"),
             Scope::Support => "support".into(),

@@ -49,6 +49,12 @@ pub struct Create {
     /// With --db: for all of its past, rows that were deleted earlier included
     #[arg(long, conflicts_with_all = ["app", "lake", "support", "metrics", "admin"])]
     history: bool,
+    /// With --db and --user: for @tidewater/sync alone, and only for that user's rows
+    #[arg(long, requires_all = ["db", "user"], conflicts_with = "history")]
+    sync: bool,
+    /// With --sync: the user, as the app's owner columns spell them
+    #[arg(long, requires = "sync")]
+    user: Option<String>,
     /// For an app's server: opening and creating its databases, and making their tokens
     #[arg(long, group = "scope", value_parser = name)]
     app: Option<String>,
@@ -120,6 +126,8 @@ fn create(options: Create, remote: &Remote) -> Result<Value> {
         db,
         read_only,
         history,
+        sync,
+        user,
         app,
         manage,
         lake,
@@ -132,11 +140,15 @@ fn create(options: Create, remote: &Remote) -> Result<Value> {
         without_erased,
     } = options;
     let Some(keys) = keys else {
-        let body = json!({
+        let mut body = json!({
             "db": db, "read_only": read_only, "lake": lake, "metrics": metrics, "admin": admin,
             "support": support, "expires": expires, "history": history, "app": app, "name": name,
             "without_erased": without_erased, "manage": manage,
         });
+        // A node of 0.4.1 refuses fields that it doesn't know.
+        if sync {
+            (body["sync"], body["user"]) = (sync.into(), user.into());
+        }
         return remote.post("/v1/tokens", body);
     };
     let Life(life) = expires.parse()?;

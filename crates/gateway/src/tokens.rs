@@ -28,6 +28,8 @@ struct NewToken {
     db: Option<String>,
     read_only: bool,
     history: bool,
+    sync: bool,
+    user: Option<String>,
     app: Option<String>,
     manage: bool,
     lake: Option<String>,
@@ -71,6 +73,11 @@ impl NewToken {
         if manage && self.app.is_none() {
             return Err(Code::BadRequest.error("`manage` goes with `app`"));
         }
+        if self.sync != self.user.is_some() || (self.sync && (self.db.is_none() || history)) {
+            return Err(Code::BadRequest
+                .error("`sync` and `user` go together, with `db` and without `history`"));
+        }
+        self.user.as_deref().map_or(Ok(()), Grant::check_user)?;
         let is_plain = !read_only && !history;
         let scope =
             match ((&self.db, &self.app, &self.lake), [self.admin, self.metrics, self.support]) {
@@ -80,8 +87,11 @@ impl NewToken {
                         return Err(caller.forbidden("--admin"));
                     }
                     revocations.learn_last(db, cut_off).await;
-                    let scope =
-                        Scope::Database { db, name: name.as_str().into(), read_only, history };
+                    let name = name.as_str().into();
+                    let scope = match self.user.as_deref() {
+                        Some(user) => Scope::Sync { db, name, user: user.into(), read_only },
+                        None => Scope::Database { db, name, read_only, history },
+                    };
                     return Ok((scope, now));
                 }
                 ((None, Some(name), None), [false, false, false]) if is_plain => Scope::App {

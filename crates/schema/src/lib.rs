@@ -31,8 +31,10 @@ mod retyping;
 mod rollout;
 mod seeing;
 mod series;
+mod settings;
 pub mod sql;
 mod storage;
+mod sync_rules;
 mod text;
 mod time_units;
 mod upgrade;
@@ -59,6 +61,7 @@ pub use publish::{
 pub use report::{Outlook, outlooks};
 pub use retyping::{generating_clauses, hidden_columns, retyped_columns, retyped_columns_in};
 pub use rollout::not_rolled_out;
+pub use sync_rules::{SyncRule, SyncRules, sync_rules};
 pub use tidewater_sqlite::giving_stored;
 pub use time_units::{TimeUnit, time_units};
 pub use upgrade::{

@@ -9,6 +9,7 @@ use crate::effects::Effects;
 use crate::plan_sharing::Shared;
 use crate::retypes::Retypes;
 use crate::storage::Storage;
+use crate::sync_rules::SyncRules;
 use crate::time_units::TimeUnits;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,9 @@ pub struct Plan {
     /// `None` if no migration up to this one has stated a unit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub time_units: Option<Since<4, TimeUnits>>,
+    /// `None` if no migration up to this one has stated a rule.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sync_rules: Option<Since<4, SyncRules>>,
 }
 
 /// A point in a migration at which a database stops, and the schema at that point.

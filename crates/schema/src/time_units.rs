@@ -1,11 +1,11 @@
 //! What a number means in a column of times, as an app's migrations have stated it.
 //!
 //! SQLite has no type for times, so tools store them as text or as numbers, and nothing in a number
-//! says whether it counts seconds or milliseconds. A migration says so with `PRAGMA time_unit`. Stock
-//! SQLite ignores that pragma, so the same file still runs there.
+//! says whether it counts seconds or milliseconds. A migration says so with `PRAGMA time_unit`.
 
 use crate::Mistake;
 use crate::plan::Plan;
+use crate::settings::{self, column_named};
 use crate::sql::Tokens;
 use crate::sql::affinity::Affinity;
 use serde::{Deserialize, Serialize};
@@ -53,36 +53,19 @@ pub(crate) fn after(
     schema: &Schema,
     in_force: ClusterVersion,
 ) -> Result<Option<Since<4, TimeUnits>>, Mistake> {
-    let (tokens, mut all) = (Tokens::new(sql), earlier);
-    for statement in tokens.statements() {
-        let mut at = statement.start + 1;
-        if !tokens.is(statement.start, "PRAGMA")
-            || !tokens.eat_name(&mut at).eq_ignore_ascii_case(PRAGMA)
-        {
-            continue;
-        }
-        let before = &sql[..tokens.bytes(statement.clone()).start];
-        let mistake =
-            |cause| Mistake { line: Some(before.matches('\n').count() as u32 + 1), cause };
-        let mut units = all.map(Since::into_inner).unwrap_or_default();
-        let value = if at + 1 < statement.end { tokens.name(at + 1) } else { String::new() };
-        units.set(&value, schema).map_err(mistake)?;
-        all = Some(Since::new(in_force, units).ok_or_else(|| {
-            mistake(format!("PRAGMA {PRAGMA} needs cluster version 4: finalize first"))
-        })?);
-    }
-    Ok(all)
+    let stated = (PRAGMA, sql, in_force);
+    settings::after(earlier, stated, |units: &mut TimeUnits, value| units.set(value, schema))
 }
 
 impl TimeUnits {
     /// `value` is `UNIT` or `TABLE.COLUMN UNIT`.
-    fn set(&mut self, value: &str, schema: &Schema) -> Result<(), String> {
-        let words = Tokens::new(value);
+    fn set(&mut self, words: &Tokens<'_>, schema: &Schema) -> Result<(), String> {
         let unit_at = |at| NAMES.iter().find(|it| words.is(at, it.0)).map(|it| it.1);
         match (words.all().len(), unit_at(0), unit_at(3)) {
             (1, Some(unit), _) => self.of_app = Some(unit),
             (4, _, Some(unit)) if words.is(1, ".") => {
-                self.of_columns.insert(column_named(schema, &words.name(0), &words.name(2))?, unit);
+                self.of_columns
+                    .insert(column_of_times(schema, &words.name(0), &words.name(2))?, unit);
             }
             _ => {
                 return Err(format!(
@@ -95,13 +78,12 @@ impl TimeUnits {
     }
 }
 
-fn column_named(schema: &Schema, table: &str, name: &str) -> Result<(TableId, ColumnId), String> {
-    let found = schema.table_named(table).and_then(|table| {
-        Some((table, table.columns.iter().find(|it| it.name.eq_ignore_ascii_case(name))?))
-    });
-    let Some((table, column)) = found else {
-        return Err(format!("there is no column {table}.{name} at the end of this migration"));
-    };
+fn column_of_times(
+    schema: &Schema,
+    table: &str,
+    name: &str,
+) -> Result<(TableId, ColumnId), String> {
+    let (table, column) = column_named(schema, table, name)?;
     match Affinity::of(&column.declared_type, false) {
         Affinity::Text => Err(format!("{}.{name} holds text, so it can have no unit", table.name)),
         _ => Ok((table.id, column.id)),

@@ -29,7 +29,8 @@ impl Route {
     /// The token is checked for each request, since a call may last longer than it does.
     async fn run(&self, db: Option<DbId>, request: SqlRequest) -> Result<Answer> {
         let Self { databases, target, token } = self;
-        let mut rights = Rights::of(&databases.authority.verify(token.as_deref())?, target)?;
+        let mut rights =
+            Rights::of(&databases.authority.verify(token.as_deref())?.for_sync().0, target)?;
         rights.db = db.or(rights.db);
         let admitted = databases.admission.admit(&target.name)?;
         let target = Target { version: request.version, ..target.clone() };
@@ -38,7 +39,7 @@ impl Route {
 
     /// It runs a query first, so it is refused whenever a read would be, and the database upgrades
     /// whenever it would for one.
-    async fn into_caller(self) -> Result<Caller> {
+    async fn into_caller(self, user: Option<Arc<str>>) -> Result<Caller> {
         let (name, version) = (Arc::from(&*self.target.name), self.target.version);
         let read = SqlRequest::single(Statement::new("SELECT 1", Vec::new()));
         let mut answer = self.run(None, SqlRequest { version, ..read }).await?;
@@ -48,7 +49,7 @@ impl Route {
             let route = route.clone();
             async move { Ok(route.run(Some(db), request).await?.reply) }.boxed()
         };
-        Ok(Caller { name, db, version, run: Box::new(run) })
+        Ok(Caller { name, db, version, user, run: Box::new(run) })
     }
 }
 
@@ -61,7 +62,8 @@ impl Databases {
         seat: Arc<Seat>,
     ) -> Result<Response> {
         let token = Headers::from(&head.headers).bearer();
-        let rights = Rights::of(&self.authority.verify(token)?, &target)?;
+        let (grant, user) = self.authority.verify(token)?.for_sync();
+        let rights = Rights::of(&grant, &target)?;
         if target.moment.is_some() {
             return Err(no_past());
         }
@@ -79,7 +81,7 @@ impl Databases {
             target: target.into_owned(),
             token: token.map(String::from),
         };
-        let caller = route.into_caller().await?;
+        let caller = route.into_caller(user).await?;
         let json = match path {
             PhonePath::Push => self.phones.push(caller, body).await?,
             PhonePath::TursoCursor => self.phones.turso_cursor(caller, &body).await?,

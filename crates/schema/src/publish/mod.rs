@@ -156,7 +156,7 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
     let oldest_live = earlier.first_standing(oldest_live);
     let sql = reading::checked_text(&migration.sql)?;
     let plan = last.map(Plan::of).transpose()?;
-    let Plan { storage: published, mut ids, mut retypes, time_units, .. } =
+    let Plan { storage: published, mut ids, mut retypes, time_units, sync_rules, .. } =
         plan.unwrap_or_default();
     if last.is_some_and(Plan::is_earlier) {
         retypes = crate::earlier::retypes(earlier, &published);
@@ -200,6 +200,7 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
         cluster_version: migration.cluster_version,
         abandoned: None,
         time_units: crate::time_units::after(time_units, &sql, &schema, migration.cluster_version)?,
+        sync_rules: crate::sync_rules::after(sync_rules, &sql, &schema, migration.cluster_version)?,
     };
 
     let mut made = AppVersion {

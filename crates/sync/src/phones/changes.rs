@@ -33,7 +33,7 @@ pub enum Base {
 
 /// The last change to each row, by its table and its key in JSON.
 #[derive(Default)]
-struct Net {
+pub struct Net {
     rows: BTreeMap<(TableId, Vec<u8>), Fate>,
     bytes: usize,
 }
@@ -74,8 +74,27 @@ impl Net {
         Some(())
     }
 
+    /// The key of each row of a table that has changed, and whether the file may have had that row.
+    pub fn changes_to(&self, table: TableId) -> impl Iterator<Item = (&[u8], bool)> {
+        let rows = self.rows.range((table, Vec::new())..).take_while(move |it| it.0.0 == table);
+        rows.map(|((_, key), fate)| (&**key, fate.may_be_in_file))
+    }
+
+    /// `sides` is given what [`Net::changes_to`] gives, in its order. It says whether the file has had that
+    /// row, and whether it is to have it.
+    pub fn narrow(&mut self, table: TableId, mut sides: impl FnMut(&[u8], bool) -> [bool; 2]) {
+        let rows = self.rows.range_mut((table, Vec::new())..).take_while(|it| it.0.0 == table);
+        for ((_, key), fate) in rows {
+            let [was_in_file, is_in_file] = sides(key, fate.may_be_in_file);
+            fate.may_be_in_file = was_in_file;
+            if !is_in_file {
+                fate.row.clear();
+            }
+        }
+    }
+
     /// All deletes come first, so that no two rows meet in a unique index.
-    async fn write(self, lines: &mut Lines) -> Result<()> {
+    pub async fn write(self, lines: &mut Lines) -> Result<()> {
         for ((table, key), _) in self.rows.iter().filter(|it| it.1.may_be_in_file) {
             lines.item(List::Deletes(*table), |out| out.extend(key)).await?;
         }
@@ -87,49 +106,52 @@ impl Net {
 }
 
 impl Pulling<'_> {
-    /// Says whether the records after `from`, up to `to`, could be written as changes. If they couldn't,
-    /// and the base is exact, nothing has been written.
-    pub async fn write_changes(
+    /// The changes of the records after `from`, up to `to`, if they can be told so. After a snapshot, those
+    /// to a user's own rows are left out, and the others are written as they pile up.
+    pub async fn changes(
         &self,
         lines: &mut Lines,
         [from, to]: [Lsn; 2],
         base: Base,
-    ) -> Result<bool> {
+    ) -> Result<Option<Net>> {
         if from >= to || (base == Base::Exact && to.0 - from.0 > MOST_RECORDS) {
-            return Ok(from == to);
+            return Ok((from == to).then(Net::default));
         }
         let wanted = Wanted { after: Some(from), ..self.caller.wanted(None) };
         let mut follower = match self.phones.0.live.follow(wanted).await {
-            Err(error) if error.code == Code::PastRetention => return Ok(false),
+            Err(error) if error.code == Code::PastRetention => return Ok(None),
             follower => follower?,
         };
         let (mut net, mut state) = (Net::default(), (None, self.own.clone()));
         while follower.cursor() < to {
             let transaction = match timeout(RECORD_TIME, follower.next()).await {
                 Ok(Ok(transaction)) => transaction,
-                _ => return Ok(false),
+                _ => return Ok(None),
             };
             let record = transaction.record();
             if !self.keeps_schema(record, &mut state) {
-                return Ok(false);
+                return Ok(None);
             }
             for change in record.changes.iter() {
                 let Some(table) = self.schema.tables.get(&change.table) else { continue };
+                if base == Base::Snapshot && table.owner.is_some() {
+                    continue;
+                }
                 let change = RowChange::new(&table.table, change, record.version);
                 let is_plain = matches!(record.cause, Some(Cause::Write | Cause::Restore));
                 if !is_plain || net.add(table, &change, base).is_none() {
-                    return Ok(false);
+                    return Ok(None);
                 }
                 if net.bytes > MOST_BYTES {
                     if base == Base::Exact {
-                        return Ok(false);
+                        return Ok(None);
                     }
                     std::mem::take(&mut net).write(lines).await?;
                 }
             }
             lines.hold(net.bytes)?;
         }
-        net.write(lines).await.map(|()| true)
+        Ok(Some(net))
     }
 
     /// Whether the file's schema is the same after the record. `state` has the database's version and its
@@ -143,7 +165,8 @@ impl Pulling<'_> {
         }
         *state = (Some(record.version), record.own_schema.clone().unwrap_or(state.1.clone()));
         let versions = (self.caller.version, record.version);
-        let schema = self.phones.file_schema(&self.app, versions, &state.1);
+        let schema =
+            self.phones.file_schema(&self.app, versions, (&state.1, self.caller.user.is_some()));
         schema.is_ok_and(|it| it.digest == self.schema.digest)
     }
 }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use tidewater_model::schema::SYNC_WRITERS;
-use tidewater_model::sql::Statement;
-use tidewater_model::{Code, Position, Result, Value, Version};
+use tidewater_model::sql::{Rows, Statement};
+use tidewater_model::{Code, Result, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String")]
@@ -49,6 +49,7 @@ pub enum Reason {
     NotWritable,
     Skipped,
     Invalid,
+    NotOwned,
 }
 
 impl Reason {
@@ -72,18 +73,22 @@ pub struct Marks {
 
 impl Marks {
     /// Those of these writers, with their rejections from the number `since` on.
-    pub async fn read(
-        (caller, version): (&Caller, Option<Version>),
-        writers: &[Writer],
-        since: Option<Seq>,
-    ) -> Result<(Self, Position)> {
+    pub async fn read(caller: &Caller, writers: &[Writer], since: Option<Seq>) -> Result<Self> {
+        Self::of(writers, &caller.read_if_made(None, Self::query(writers, since)).await?.0)
+    }
+
+    pub fn query(writers: &[Writer], since: Option<Seq>) -> Statement {
         let select = format!(
             "SELECT writer, first, last, rejection FROM {SYNC_WRITERS}
              WHERE writer IN (SELECT value FROM json_each(?)) AND (first = 0 OR last >= ?)"
         );
         let since = since.map_or(Value::Null, |it| it.0.into());
         let args = vec![serde_json::json!(writers).to_string().as_str().into(), since];
-        let (rows, position) = caller.read_if_made(version, Statement::new(select, args)).await?;
+        Statement::new(select, args)
+    }
+
+    /// `rows` answers [`Marks::query`].
+    pub fn of(writers: &[Writer], rows: &Rows) -> Result<Self> {
         let by_writer = writers.iter().map(|it| (it.clone(), 0)).collect();
         let mut marks = Self { by_writer, ..Self::default() };
         for row in rows.to_vecs() {
@@ -93,7 +98,7 @@ impl Marks {
                 ))
             })?;
         }
-        Ok((marks, position))
+        Ok(marks)
     }
 
     fn take(&mut self, row: &[Value]) -> Option<()> {

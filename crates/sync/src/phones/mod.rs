@@ -7,9 +7,13 @@
 mod changes;
 mod cursor;
 mod definition;
+mod holdings;
 mod lines;
 mod marks;
 mod ops;
+mod own_rows;
+mod owner;
+mod permits;
 mod pull;
 mod push;
 mod schema;
@@ -30,7 +34,7 @@ use tidewater_live::{Live, Wanted};
 use tidewater_model::follow::Standing;
 use tidewater_model::home::{GroupCall, GroupReply};
 use tidewater_model::mend::{Mend, Mended};
-use tidewater_model::sql::{Output, Rows, SqlError, SqlReply, SqlRequest, Statement};
+use tidewater_model::sql::{Command, Output, Rows, SqlError, SqlReply, SqlRequest, Statement};
 use tidewater_model::{AppId, Code, DbId, Error, Position, Result, Version};
 use tidewater_schema::App;
 use tokio::runtime::{Builder, Handle};
@@ -49,6 +53,8 @@ pub struct Caller {
     pub db: DbId,
     /// The one in the URL.
     pub version: Option<Version>,
+    /// Set if the token is for this user's rows alone.
+    pub user: Option<Arc<str>>,
     pub run: Run,
 }
 
@@ -57,18 +63,29 @@ impl Caller {
         Wanted { name: self.name.clone(), db: Some(self.db), version, ..Wanted::default() }
     }
 
-    /// The statement's own result, and the state of the database that it read.
+    /// Each statement's own result, and the one state of the database that they all read.
+    async fn read_all(
+        &self,
+        version: Option<Version>,
+        statements: Vec<Statement>,
+    ) -> Result<(Vec<Result<Rows, SqlError>>, Position)> {
+        let commands = statements.into_iter().map(Command::Execute).collect();
+        let request = SqlRequest { commands, close: true, version, ..SqlRequest::default() };
+        let reply = (self.run)(request).await?;
+        let rows = |output| match output {
+            Output::Execute(rows) => rows,
+            _ => unreachable!("a statement is answered with rows"),
+        };
+        Ok((reply.results.into_iter().map(|it| it.map(rows)).collect(), reply.position))
+    }
+
     async fn read(
         &self,
         version: Option<Version>,
         statement: Statement,
     ) -> Result<(Result<Rows, SqlError>, Position)> {
-        let mut reply = (self.run)(SqlRequest { version, ..SqlRequest::single(statement) }).await?;
-        let rows = reply.results.remove(0).map(|output| match output {
-            Output::Execute(rows) => rows,
-            _ => unreachable!("a statement is answered with rows"),
-        });
-        Ok((rows, reply.position))
+        let (mut results, position) = self.read_all(version, vec![statement]).await?;
+        Ok((results.remove(0), position))
     }
 
     /// As [`Caller::read`], for a table that has no rows until somebody makes it.
@@ -77,12 +94,15 @@ impl Caller {
         version: Option<Version>,
         statement: Statement,
     ) -> Result<(Rows, Position)> {
-        match self.read(version, statement).await? {
-            (Err(error), at) if error.message.contains("no such table") => {
-                Ok((Rows::default(), at))
-            }
-            (rows, at) => Ok((rows?, at)),
-        }
+        let (rows, position) = self.read(version, statement).await?;
+        Ok((if_made(rows)?, position))
+    }
+}
+
+fn if_made(rows: Result<Rows, SqlError>) -> Result<Rows> {
+    match rows {
+        Err(error) if error.message.contains("no such table") => Ok(Rows::default()),
+        rows => Ok(rows?),
     }
 }
 
@@ -96,6 +116,8 @@ struct Shared {
     runtime: Handle,
     /// Signs cursors. All nodes have the same.
     key: [u8; 32],
+    /// Hashes the keys of users' rows.
+    key_for_rows: [u8; 32],
     /// By their newest version and its digest.
     apps: Cache<(AppId, (Version, u64)), App>,
     /// By a digest of all that they are made from.
@@ -112,6 +134,7 @@ impl Phones {
             router,
             runtime: Box::leak(Box::new(runtime)).handle().clone(),
             key: blake3::derive_key("tidewater sync cursors", secret),
+            key_for_rows: blake3::derive_key("tidewater sync holdings", secret),
             apps: Cache::new(CACHED_APPS),
             schemas: Cache::new(CACHED_SCHEMAS),
         })))

@@ -2,6 +2,7 @@
 
 use super::definition::{key_test, read_only, resolves_conflicts};
 use super::marks::{Reason, Rejection};
+use super::permits::{Permit, Permits};
 use super::schema::is_synced;
 use super::values::Sent;
 use serde::Deserialize;
@@ -10,8 +11,8 @@ use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Schema, Table};
 use tidewater_model::sql::Statement;
 use tidewater_model::{ColumnId, Result, TableId, Value};
-use tidewater_schema::LaterReleases;
 use tidewater_schema::sql::{commas, quote};
+use tidewater_schema::{LaterReleases, SyncRules};
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -24,11 +25,11 @@ pub enum Verb {
 #[derive(Deserialize)]
 pub struct Operation {
     pub op: Verb,
-    table: TableId,
+    pub table: TableId,
     #[serde(default)]
-    key: Vec<Sent>,
+    pub key: Vec<Sent>,
     #[serde(default)]
-    set: BTreeMap<ColumnId, Sent>,
+    pub set: BTreeMap<ColumnId, Sent>,
 }
 
 /// What the transactions of one version are written with.
@@ -40,8 +41,15 @@ pub struct Speller {
     pub own: Arc<Schema>,
     /// It is set if their own version is no longer served.
     pub later: Option<LaterReleases>,
+    /// For a user's token: the user, and the rules of the database's version.
+    pub user: Option<(Arc<str>, SyncRules)>,
     /// For each table that has been met, how it is written or why it can't be.
     pub met: BTreeMap<TableId, Result<Clauses, Rejection>>,
+}
+
+pub struct Spelled {
+    pub statement: Statement,
+    pub permits: Vec<Permit>,
 }
 
 #[derive(Clone)]
@@ -53,8 +61,8 @@ pub struct Clauses {
 }
 
 impl Speller {
-    /// One statement for each operation, unless the transaction must be rejected.
-    pub fn spell_all(&mut self, ops: &[Operation]) -> Result<Result<Vec<Statement>, Rejection>> {
+    /// One statement for each operation, with what must hold before it, unless the transaction must be rejected.
+    pub fn spell_all(&mut self, ops: &[Operation]) -> Result<Result<Vec<Spelled>, Rejection>> {
         let mut statements = Vec::new();
         for (place, it) in ops.iter().enumerate() {
             let later = self.later.as_mut().filter(|_| it.table.belongs_to_app());
@@ -62,7 +70,17 @@ impl Speller {
             let harm = later.map(|later| later.harm_to(it.table, &columns, it.op != Verb::Update));
             let harm = harm.transpose()?.flatten().map(|why| Reason::SchemaChanged.because(why));
             match harm.map_or_else(|| self.spell(it), Err) {
-                Ok(statement) => statements.push(statement),
+                Ok(statement) => statements.push(Spelled { statement, permits: Vec::new() }),
+                Err(why) => return Ok(Err(Rejection { op: Some(place), ..why })),
+            }
+        }
+        let Some((user, rules)) = &self.user else { return Ok(Ok(statements)) };
+        let no_schema = Schema::default();
+        let schema = self.spoken.as_ref().map_or(&no_schema, |it| &it.schema);
+        let mut permits = Permits::new(user, rules, schema, ops);
+        for (place, (it, spelled)) in ops.iter().zip(&mut statements).enumerate() {
+            match permits.of(it) {
+                Ok(needed) => spelled.permits = needed,
                 Err(why) => return Ok(Err(Rejection { op: Some(place), ..why })),
             }
         }

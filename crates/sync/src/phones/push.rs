@@ -4,7 +4,8 @@
 //! of two requests with the same transaction only one can decide it, and the other reads the outcome.
 
 use super::marks::{Marks, Reason, Rejection, Seq, Writer};
-use super::ops::{Operation, Speller, Verb};
+use super::ops::{Operation, Spelled, Speller, Verb};
+use super::permits::not_owned;
 use super::{Caller, Phones, check_count};
 use serde::Deserialize;
 use serde_json::json;
@@ -12,7 +13,7 @@ use tidewater_model::schema::{CREATE_SYNC_WRITERS, SYNC_WRITERS};
 use tidewater_model::sql::{Command, Condition, Output, SqlError, SqlRequest, Statement, Step};
 use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{Code, Error, Result, Version};
-use tidewater_schema::LaterReleases;
+use tidewater_schema::{LaterReleases, sync_rules};
 
 /// A node of an earlier one would roll marks back in a restore.
 const MARKS_SINCE: ClusterVersion = ClusterVersion(4);
@@ -60,8 +61,7 @@ impl Phones {
         }
         let writers = Vec::from_iter(all.iter().map(|it| it.writer.clone()));
         let lowest = all.iter().map(|it| it.seq).min();
-        let read_marks =
-            async || Marks::read((caller, None), &writers, lowest).await.map(|it| it.0);
+        let read_marks = async || Marks::read(caller, &writers, lowest).await;
         let (mut marks, mut applied, mut at_once, mut tries) =
             (read_marks().await?, 0, all.len(), 0);
         while let Some(next) = all.get(applied) {
@@ -121,7 +121,14 @@ impl Phones {
                 let is_as_known = "EXISTS (SELECT 1 FROM sqlite_schema WHERE name = ? AND sql = ?)";
                 batch.add(Statement::new(requiring(is_as_known), args), Role::Guard);
             }
-            for (op, statement) in statements.into_iter().enumerate() {
+            let permits = statements.iter().flat_map(|it| &it.permits);
+            let probes =
+                permits.map(|it| it.or_at_start.clone().map(|it| batch.probe(required(it))));
+            let mut probes = Vec::from_iter(probes).into_iter();
+            for (op, Spelled { statement, permits }) in statements.into_iter().enumerate() {
+                for (permit, probe) in permits.into_iter().zip(&mut probes) {
+                    batch.add_unless(probe, required(permit.condition), Role::Permit(place, op));
+                }
                 batch.add(statement, Role::Write(place, Some(op)));
                 if it.ops[op].op != Verb::Delete {
                     batch.add(changed_one_row(), Role::Count(place, op, it.ops[op].op));
@@ -145,7 +152,10 @@ impl Phones {
             if is_served { version } else { app.first_standing(version.max(app.oldest_live())) };
         let stored = [standing.version, standing.newest.0].into_iter().filter(|it| *it > spoken);
         let stored = stored.filter_map(|it| app.version(it)).collect();
-        Ok(Speller { spoken: app.version(spoken), stored, own, later, met: Default::default() })
+        let ruling = app.version(spoken.max(standing.version)).filter(|_| caller.user.is_some());
+        let rules = ruling.map(|it| sync_rules(&it)).transpose()?.unwrap_or_default();
+        let (spoken, user) = (app.version(spoken), caller.user.clone().map(|it| (it, rules)));
+        Ok(Speller { spoken, stored, own, later, user, met: Default::default() })
     }
 }
 
@@ -180,6 +190,8 @@ enum Role {
     Write(usize, Option<usize>),
     /// That operation changed no row.
     Count(usize, usize, Verb),
+    /// That operation would write a row that is not the user's.
+    Permit(usize, usize),
 }
 
 /// Steps of which none runs after a failure.
@@ -187,7 +199,8 @@ enum Role {
 struct Batch {
     steps: Vec<Step>,
     roles: Vec<Role>,
-    last_needed: Option<u32>,
+    /// Holds if every step so far that had to succeed has.
+    is_sound: Option<Condition>,
 }
 
 impl Batch {
@@ -198,7 +211,23 @@ impl Batch {
     }
 
     fn add(&mut self, statement: Statement, role: Role) {
-        self.last_needed = Some(self.add_if(self.last_needed.map(Condition::Ok), statement, role));
+        self.add_unless(None, statement, role);
+    }
+
+    /// The step is skipped, and counts as a success, if that probe has succeeded.
+    fn add_unless(&mut self, probe: Option<u32>, statement: Statement, role: Role) {
+        let (is_sound, spared) = (self.is_sound.take(), probe.map(Condition::Ok));
+        let Some((is_sound, spared)) = is_sound.clone().zip(spared) else {
+            return self.is_sound = Some(Condition::Ok(self.add_if(is_sound, statement, role)));
+        };
+        let is_needed = vec![is_sound.clone(), Condition::Not(spared.clone().into())];
+        let step = self.add_if(Some(Condition::And(is_needed)), statement, role);
+        self.is_sound =
+            Some(Condition::Or(vec![Condition::Ok(step), Condition::And(vec![is_sound, spared])]));
+    }
+
+    fn probe(&mut self, statement: Statement) -> u32 {
+        self.add_if(self.is_sound.clone(), statement, Role::Probe)
     }
 
     fn begin(&mut self, marking: Vec<Statement>) {
@@ -206,7 +235,7 @@ impl Batch {
         if self.steps.len() == 1 {
             // DDL costs a reload of the schema even where it changes nothing, so this looks first.
             let look = bare(&format!("SELECT 1 FROM {SYNC_WRITERS} LIMIT 0"));
-            let looked = self.add_if(Some(Condition::Ok(0)), look, Role::Probe);
+            let looked = self.probe(look);
             self.add_if(Some(Condition::Error(looked)), bare(CREATE_SYNC_WRITERS), Role::Frame);
         }
         // One statement on the phone comes as an operation for each of its rows, in any order.
@@ -264,6 +293,7 @@ fn judge(error: SqlError, role: Role) -> Result<Ran> {
             Some(op),
             Reason::Constraint.because("a trigger at the home ignored the insert"),
         ),
+        Role::Permit(place, op) if is_unmet => (place, Some(op), not_owned()),
         Role::Write(place, op) if is_constraint => {
             (place, op, Reason::Constraint.because(error.message))
         }
@@ -279,6 +309,10 @@ const UNMET: &str = "integer overflow";
 /// A query that fails unless the condition holds. Steps can depend only on failures.
 fn requiring(condition: &str) -> String {
     format!("SELECT abs(-9223372036854775807 - (NOT ({condition})))")
+}
+
+fn required(condition: Statement) -> Statement {
+    Statement { sql: requiring(&condition.sql), ..condition }
 }
 
 fn changed_one_row() -> Statement {

@@ -2,14 +2,15 @@
 
 use super::Phones;
 use super::definition::{PrimaryKey, for_phone, has_key, key_test, read_only};
+use super::owner::{Ownership, Share};
 use crate::as_shown;
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_model::schema::{Column, ObjectKind, Schema, Table, is_sync_table};
 use tidewater_model::{Code, ColumnId, Result, TableId, Version};
-use tidewater_schema::sql::{rowid_name, target};
-use tidewater_schema::{App, own_views_for, retyped_columns_in};
+use tidewater_schema::sql::{quote, rowid_name, target};
+use tidewater_schema::{App, own_views_for, retyped_columns_in, sync_rules};
 use tidewater_transfer::is_sync_note;
 
 /// Stands for the rowid of a table that has no usable primary key.
@@ -34,6 +35,8 @@ pub struct FileTable {
     pub key: Vec<usize>,
     /// The name of the rowid, if the home keeps the rows by one.
     pub rowid: Option<&'static str>,
+    /// Set if the file has only its user's rows.
+    pub owner: Option<Ownership>,
 }
 
 pub fn is_synced(table: &Table) -> bool {
@@ -46,19 +49,27 @@ impl Phones {
         &self,
         app: &App,
         (asked, stored): (Option<Version>, Version),
-        own: &Schema,
+        (own, is_for_user): (&Schema, bool),
     ) -> Result<Arc<FileSchema>> {
         let asked = asked.unwrap_or(stored);
         let newest = app.last().map(|it| (it.app, it.digest));
-        let inputs = postcard::to_stdvec(&(newest, asked, stored, own)).expect("a vector grows");
-        let make = || FileSchema::new(app, [asked, stored], own).map(Arc::new);
+        let inputs = postcard::to_stdvec(&(newest, asked, stored, own, is_for_user))
+            .expect("a vector grows");
+        let make = || FileSchema::new(app, [asked, stored], own, is_for_user).map(Arc::new);
         self.0.schemas.get_or_insert_with(blake3::hash(&inputs).as_bytes(), make)
     }
 }
 
 impl FileSchema {
-    fn new(app: &App, [version, stored]: [Version; 2], own: &Schema) -> Result<Self> {
+    fn new(
+        app: &App,
+        [version, stored]: [Version; 2],
+        own: &Schema,
+        is_for_user: bool,
+    ) -> Result<Self> {
         let is_preview = version > stored;
+        let no_schema = Schema::default();
+        let own = if is_for_user { &no_schema } else { own };
         let (shown, newest, own, retyped) = match app.version(version) {
             None if version == Version(0) => (Schema::default(), None, own.clone(), Vec::new()),
             seen => {
@@ -81,7 +92,18 @@ impl FileSchema {
                 .push(index.sql.clone());
         }
         let (mut tables, mut described) = (BTreeMap::new(), Vec::new());
+        // An earlier version's rules would let a user choose the most generous.
+        let rules = newest.as_deref().filter(|_| is_for_user).map(sync_rules).transpose()?;
         for table in shown.tables.iter().chain(&own.tables).filter(|it| is_synced(it)) {
+            let share = rules.as_ref().map_or(Ok(Share::Whole), |it| Share::of(it, &shown, table));
+            let (owner, barred) = match share.map_err(|why| Code::Conflict.error(why))? {
+                Share::None => continue,
+                Share::Whole => (None, None),
+                Share::ReadOnly => {
+                    (None, Some(format!("the app lets users only read {}", table.name)))
+                }
+                Share::Own(owner) => (Some(owner), None),
+            };
             let stored = match &newest {
                 Some(newest) if table.id.belongs_to_app() => newest.schema.table(table.id),
                 _ => Some(table),
@@ -90,7 +112,7 @@ impl FileSchema {
                 Vec::from_iter(retyped.iter().filter(|it| it.0 == table.id).map(|it| it.1));
             let (sql, mut unique) = for_phone(table, stored, &retyped);
             unique.extend(indexes.remove(&table.name.to_ascii_lowercase()).unwrap_or_default());
-            let file = FileTable::new(table, stored)?;
+            let file = FileTable { owner, ..FileTable::new(table, stored)? };
             let key = Vec::from_iter(file.key.iter().map(|place| file.columns[*place].0));
             let columns = file.columns.iter().map(|(id, name)| json!({"id": id, "name": name}));
             let test = match file.rowid.filter(|_| key == [ROWID]) {
@@ -99,7 +121,7 @@ impl FileSchema {
             };
             described.push(json!({
                 "id": table.id, "name": table.name, "sql": sql, "indexes": unique,
-                "columns": Vec::from_iter(columns), "read_only": read_only(table, stored),
+                "columns": Vec::from_iter(columns), "read_only": barred.or(read_only(table, stored)),
                 "key_is_rowid": key == [ROWID] || PrimaryKey::of(table).is_rowid, "key": key,
                 "key_test": test,
             }));
@@ -108,7 +130,8 @@ impl FileSchema {
         let views = objects(ObjectKind::View).filter(|it| !is_sync_note(&it.name));
         let views = Vec::from_iter(views.map(|it| json!({"name": it.name, "sql": it.sql})));
         let json = json!({"version": version, "tables": described, "views": views}).to_string();
-        let digest = blake3::hash(format!("{is_preview} {json}").as_bytes()).into();
+        let owners = json!(Vec::from_iter(tables.values().map(|it| &it.owner)));
+        let digest = blake3::hash(format!("{is_preview} {json} {owners}").as_bytes()).into();
         Ok(Self { version, tables, json, digest, is_preview })
     }
 }
@@ -137,6 +160,18 @@ impl FileTable {
         let key = if has_key { &table.primary_key[..] } else { &[ROWID] };
         let key =
             key.iter().map(|id| columns.iter().position(|it| it.0 == *id).ok_or_else(rekeyed));
-        Ok(Self { table: table.clone(), key: key.collect::<Result<_>>()?, columns, rowid })
+        Ok(Self {
+            table: table.clone(),
+            key: key.collect::<Result<_>>()?,
+            columns,
+            rowid,
+            owner: None,
+        })
+    }
+
+    /// Of the column in this place among those that are sent.
+    pub fn name_in_sql(&self, place: usize) -> String {
+        let (id, name) = &self.columns[place];
+        if *id == ROWID { name.clone() } else { quote(name) }
     }
 }

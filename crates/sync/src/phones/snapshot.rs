@@ -1,11 +1,11 @@
-//! Reads all of a file's rows from the home, a page at a time.
+//! Reads the rows of the tables that a file has whole from the home, a page at a time.
 //!
 //! No transaction stays open for a slow client, so each page is of its own LSN. The changes that were
 //! made meanwhile follow the last page, and make the rows those of one LSN.
 
 use super::lines::{LINE_BYTES, Lines, List};
 use super::pull::Pulling;
-use super::schema::{FileTable, ROWID};
+use super::schema::FileTable;
 use super::values::write_array;
 use tidewater_model::sql::Statement;
 use tidewater_model::{Code, Error, Result, Value, Version};
@@ -17,7 +17,7 @@ const MOST_PAGE_ROWS: usize = 20_000;
 impl Pulling<'_> {
     pub async fn write_tables(&self, lines: &mut Lines) -> Result<()> {
         lines.line(format_args!(r#"{{"type":"snapshot","schema":{}}}"#, self.schema.json));
-        for table in self.schema.tables.values() {
+        for table in self.schema.tables.values().filter(|it| it.owner.is_none()) {
             self.write_table(lines, table).await?;
         }
         Ok(())
@@ -62,8 +62,7 @@ struct Query {
 
 impl Query {
     fn new(table: &FileTable) -> Self {
-        let name = |(id, name): &(_, String)| if *id == ROWID { name.clone() } else { quote(name) };
-        let mut columns = Vec::from_iter(table.columns.iter().map(name));
+        let mut columns = Vec::from_iter((0..table.columns.len()).map(|it| table.name_in_sql(it)));
         let (order, terms) = match table.rowid {
             Some(rowid) => {
                 columns.push(rowid.into());

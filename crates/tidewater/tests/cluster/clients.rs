@@ -184,6 +184,11 @@ fn offline_files_outlast_backups_kills_and_updates() {
 }
 
 #[test]
+fn a_users_token_syncs_only_that_users_rows() {
+    run_offline("own-rows");
+}
+
+#[test]
 fn offline_transactions_are_applied_once_or_kept_in_seeded_runs() {
     run_offline("seeded");
 }

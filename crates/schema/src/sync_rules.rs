@@ -1,0 +1,197 @@
+//! Which rows of each table a user's phone gets, as an app's migrations have stated with `PRAGMA sync`.
+
+use crate::Mistake;
+use crate::plan::Plan;
+use crate::settings::{self, column_named};
+use crate::sql::Tokens;
+use crate::sql::affinity::Affinity;
+use crate::sql::definition::TableDefinition;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tidewater_model::schema::{AppVersion, Column, Schema, Table};
+use tidewater_model::updates::{ClusterVersion, Since};
+use tidewater_model::{ColumnId, Result, TableId};
+
+const PRAGMA: &str = "sync";
+/// Each is a join in the queries that find a user's rows.
+const MOST_PARENTS: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SyncRule {
+    Whole,
+    ReadOnly,
+    /// The rows that have the user's id in this column.
+    ByOwner(ColumnId),
+    /// The rows whose column has the primary key of one of the user's rows in that table.
+    ByParent(ColumnId, TableId),
+}
+
+/// A table that has no rule is not synced. One that has been dropped keeps its rule, for older versions.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SyncRules(pub BTreeMap<TableId, SyncRule>);
+
+/// A table, and the column that leads from its rows towards their owner.
+#[derive(Clone, Copy)]
+pub struct OwnerStep<'a> {
+    pub table: &'a Table,
+    pub column: &'a Column,
+    pub affinity: Affinity,
+}
+
+/// The rules that a version and those before it have stated.
+pub fn sync_rules(version: &AppVersion) -> Result<SyncRules> {
+    Ok(Plan::of(version)?.sync_rules.map(Since::into_inner).unwrap_or_default())
+}
+
+/// Adds what a migration states to the `earlier` rules, and checks that all fit the schema that it ends with.
+pub(crate) fn after(
+    earlier: Option<Since<4, SyncRules>>,
+    sql: &str,
+    schema: &Schema,
+    in_force: ClusterVersion,
+) -> Result<Option<Since<4, SyncRules>>, Mistake> {
+    let stated = (PRAGMA, sql, in_force);
+    let all = settings::after(earlier, stated, |rules: &mut SyncRules, it| rules.set(it, schema))?;
+    let rules = all.clone().map(Since::into_inner).unwrap_or_default();
+    for table in &schema.tables {
+        rules.way_to_owner(schema, table).map_err(|why| {
+            let cause = format!("{why}: give {} another rule with PRAGMA {PRAGMA}", table.name);
+            Mistake { line: None, cause }
+        })?;
+    }
+    Ok(all)
+}
+
+impl SyncRules {
+    fn set(&mut self, words: &Tokens<'_>, schema: &Schema) -> Result<(), String> {
+        let table = |at| {
+            let found = schema.table_named(&words.name(at)).filter(|it| !it.shadow);
+            let absent =
+                || format!("there is no table {} at the end of this migration", words.name(at));
+            found.map(|it| it.id).ok_or_else(absent)
+        };
+        let column = || column_named(schema, &words.name(0), &words.name(2)).map(|it| it.1.id);
+        let rule = match words.all().len() {
+            2 if words.is(1, "none") => None,
+            2 if words.is(1, "whole") => Some(SyncRule::Whole),
+            2 if words.is(1, "read_only") => Some(SyncRule::ReadOnly),
+            3 if words.is(1, "by") => Some(SyncRule::ByOwner(column()?)),
+            5 if words.is(1, "by") && words.is(3, "in") => {
+                Some(SyncRule::ByParent(column()?, table(4)?))
+            }
+            _ => {
+                return Err(format!(
+                    "write PRAGMA {PRAGMA} = 'TABLE by COLUMN', 'TABLE by COLUMN in PARENT', \
+                     'TABLE whole', 'TABLE read_only' or 'TABLE none'"
+                ));
+            }
+        };
+        match rule {
+            Some(rule) => self.0.insert(table(0)?, rule),
+            None => self.0.remove(&table(0)?),
+        };
+        Ok(())
+    }
+
+    /// From the table through its parents to the column that has the owner. It is empty if the table's rows
+    /// have no owner. The error says why its rule can't be followed in this schema.
+    pub fn way_to_owner<'a>(
+        &self,
+        schema: &'a Schema,
+        first: &'a Table,
+    ) -> Result<Vec<OwnerStep<'a>>, String> {
+        let (mut way, mut table) = (Vec::new(), first);
+        let refuse = |why: String| Err(format!("{} is synced by its owner, but {why}", first.name));
+        while way.len() <= MOST_PARENTS {
+            let (column, parent) = match self.0.get(&table.id) {
+                Some(SyncRule::ByOwner(column)) => (*column, None),
+                Some(SyncRule::ByParent(column, parent)) => (*column, Some(*parent)),
+                _ if way.is_empty() => return Ok(way),
+                _ => return refuse(format!("the rows of its parent {} have none", table.name)),
+            };
+            let Some(step) = OwnerStep::new(table, column) else {
+                return refuse(format!("{} lacks the column that says whose a row is", table.name));
+            };
+            let name = format!("{}.{}", table.name, step.column.name);
+            if step.column.generated.is_some() || step.affinity == Affinity::Real {
+                return refuse(format!("{name} is generated, or holds reals"));
+            }
+            way.push(step);
+            let Some(parent) = parent else { return Ok(way) };
+            let Some(parent) = schema.table(parent) else {
+                return refuse(format!("the table that {name} refers to is missing"));
+            };
+            let key = match parent.primary_key[..] {
+                [key] => OwnerStep::new(parent, key),
+                _ => None,
+            };
+            // Across types, SQLite takes '7' and '07' for the same 7, so a row could have two parents.
+            if key.is_none_or(|key| key.affinity != step.affinity) {
+                let parent = &parent.name;
+                return refuse(format!(
+                    "{parent} needs a primary key of one column, of the type of {name}"
+                ));
+            }
+            table = parent;
+        }
+        refuse(format!("its parents form a circle, or are more than {MOST_PARENTS}"))
+    }
+}
+
+impl<'a> OwnerStep<'a> {
+    fn new(table: &'a Table, column: ColumnId) -> Option<Self> {
+        let column = table.columns.iter().find(|it| it.id == column)?;
+        let is_strict = TableDefinition::new(&Tokens::new(&table.sql)).strict;
+        Some(Self { table, column, affinity: Affinity::of(&column.declared_type, is_strict) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{App, Migration, publish};
+
+    const FIRST: &str = "CREATE TABLE jobs(id TEXT PRIMARY KEY, tech TEXT, rate REAL, g AS (tech));
+        CREATE TABLE visits(id TEXT PRIMARY KEY, job TEXT, n INT);
+        PRAGMA sync = 'visits by job in jobs'; PRAGMA sync = 'jobs by tech';";
+
+    /// The columns that lead from the last table to its owner.
+    fn way_after(second: &str) -> Result<Vec<String>, String> {
+        let (mut app, cluster_version) = (App::default(), ClusterVersion(4));
+        for sql in [FIRST, second] {
+            let migration = Migration { sql: sql.into(), cluster_version, ..Default::default() };
+            app.push(publish(&app, &migration).map_err(|it| it.to_string())?.into());
+        }
+        let version = app.version(app.newest()).unwrap();
+        let (rules, schema) = (sync_rules(&version).unwrap(), &version.schema);
+        let way = rules.way_to_owner(schema, schema.table_named("visits").unwrap())?;
+        Ok(way.iter().map(|it| format!("{}.{}", it.table.name, it.column.name)).collect())
+    }
+
+    #[test]
+    fn rules_follow_renames_until_they_are_replaced() {
+        let renames = "ALTER TABLE jobs RENAME TO tasks; ALTER TABLE tasks RENAME tech TO who";
+        assert_eq!(way_after(renames).unwrap(), ["visits.job", "tasks.who"]);
+        assert_eq!(way_after("PRAGMA sync = 'visits by n'").unwrap(), ["visits.n"]);
+        assert_eq!(way_after("DROP TABLE jobs; PRAGMA sync = 'visits none'").unwrap(), [""; 0]);
+    }
+
+    #[test]
+    fn a_release_after_which_a_rule_cannot_be_followed_is_refused() {
+        for (second, words) in [
+            ("PRAGMA sync = 'jobs'", "line 1: write PRAGMA sync"),
+            ("PRAGMA sync = 'absent whole'", "there is no table absent"),
+            ("PRAGMA sync = 'jobs by nobody'", "there is no column jobs.nobody"),
+            ("PRAGMA sync = 'jobs by rate'", "holds reals"),
+            ("PRAGMA sync = 'jobs by g'", "is generated"),
+            ("PRAGMA sync = 'jobs whole'", "the rows of its parent jobs have none"),
+            ("PRAGMA sync = 'jobs by tech in visits'", "form a circle"),
+            ("PRAGMA sync = 'visits by n in jobs'", "of the type of visits.n"),
+            ("ALTER TABLE visits DROP job", "visits lacks the column"),
+            ("DROP TABLE jobs", "visits.job refers to is missing"),
+        ] {
+            let refusal = way_after(second).unwrap_err();
+            assert!(refusal.contains(words), "{second}: {refusal}");
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Finds one user's rows of a table in SQL, by a column that names the user or through parent rows.
+
+use super::definition::key_test;
+use serde::Serialize;
+use tidewater_model::schema::{Schema, Table};
+use tidewater_model::{ColumnId, TableId, Value};
+use tidewater_schema::sql::affinity::Affinity;
+use tidewater_schema::sql::quote;
+use tidewater_schema::{SyncRule, SyncRules};
+
+/// What a user's token may do with a table.
+pub enum Share {
+    None,
+    Whole,
+    ReadOnly,
+    Own(Ownership),
+}
+
+/// How a table's rows lead to their owner.
+#[derive(Clone, Serialize)]
+pub struct Ownership {
+    /// The table's own column on that way.
+    pub column: ColumnId,
+    /// Whether that column stores a text such as '07' as a number.
+    converts_text: bool,
+    /// From the nearest on. It is empty if the column names the owner itself.
+    pub parents: Vec<TableId>,
+    /// What follows the table, as `t0`, in a `FROM` clause.
+    joins: String,
+}
+
+impl Share {
+    /// `schema` is the phone's, and the rules may be a later version's. The error says why they don't fit.
+    pub fn of(rules: &SyncRules, schema: &Schema, table: &Table) -> Result<Self, String> {
+        let way = rules.way_to_owner(schema, table);
+        let way = way.map_err(|why| format!("{why} in this version: update the app"))?;
+        let (Some(first), Some(last)) = (way.first(), way.last()) else {
+            return Ok(match rules.0.get(&table.id) {
+                Some(SyncRule::Whole) => Self::Whole,
+                Some(SyncRule::ReadOnly) => Self::ReadOnly,
+                _ => Self::None,
+            });
+        };
+        let mut joins = String::new();
+        // The parent's key comes first, so its collation decides, and no row has two parents.
+        for (place, (child, parent)) in way.iter().zip(&way[1..]).enumerate() {
+            let (test, alias) = (key_test(parent.table), place + 1);
+            let (key, collation) = test.rsplit_once(" = ?").expect("a parent has a key");
+            let (parent, column) = (quote(&parent.table.name), quote(&child.column.name));
+            joins += &format!(
+                " JOIN {parent} t{alias} ON t{alias}.{key} = t{place}.{column}{collation}"
+            );
+        }
+        // The first test lets SQLite use an index, and the others make the match exact.
+        let owner = format!("t{}.{}", way.len() - 1, quote(&last.column.name));
+        joins += &format!(
+            " WHERE {owner} IN (?, ?) AND typeof({owner}) IN ('text', 'integer') \
+             AND CAST({owner} AS TEXT) = ? COLLATE BINARY"
+        );
+        Ok(Self::Own(Ownership {
+            column: first.column.id,
+            converts_text: first.affinity == Affinity::Numeric,
+            parents: way[1..].iter().map(|it| it.table.id).collect(),
+            joins,
+        }))
+    }
+}
+
+impl Ownership {
+    /// A `FROM` clause for the user's rows among `source`, which are `t0` in it, and its arguments.
+    pub fn rows_of(&self, source: &str, user: &str) -> (String, [Value; 3]) {
+        let number = as_integer(user).map_or_else(|| user.into(), Value::Integer);
+        (format!("FROM {source} t0{}", self.joins), [user.into(), number, user.into()])
+    }
+
+    /// Whether a row is the user's once its owner column has stored this value.
+    pub fn stores_as(&self, value: &Value, user: &str) -> bool {
+        let is_altered = self.converts_text
+            && as_integer(user).is_none()
+            && user.trim().parse::<f64>().is_ok()
+            && user.contains(|it: char| it.is_ascii_digit());
+        match value {
+            Value::Text(text) => text == user.as_bytes() && !is_altered,
+            Value::Integer(number) => as_integer(user) == Some(*number),
+            _ => false,
+        }
+    }
+}
+
+/// The integer that SQLite spells in just this way.
+fn as_integer(user: &str) -> Option<i64> {
+    user.parse().ok().filter(|number: &i64| number.to_string() == user)
+}

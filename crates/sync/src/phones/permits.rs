@@ -1,0 +1,113 @@
+//! What must hold for a user's token to write a row: it was the user's, and it stays so.
+//!
+//! The values that a phone sends are checked, and not the row that results. So a trigger at the home may
+//! still give a row to somebody else.
+
+use super::definition::key_test;
+use super::marks::{Reason, Rejection};
+use super::ops::{Operation, Verb};
+use super::owner::{Ownership, Share};
+use std::collections::{BTreeMap, HashSet};
+use tidewater_model::schema::{Schema, Table};
+use tidewater_model::sql::Statement;
+use tidewater_model::{TableId, Value};
+use tidewater_schema::SyncRules;
+use tidewater_schema::sql::quote;
+
+/// A condition in SQL, which must hold just before its operation.
+pub struct Permit {
+    pub condition: Statement,
+    /// If this holds when the transaction begins, that is enough. An earlier operation may take a parent away.
+    pub or_at_start: Option<Statement>,
+}
+
+/// Judges the operations of one transaction.
+pub struct Permits<'a> {
+    user: &'a str,
+    rules: &'a SyncRules,
+    schema: &'a Schema,
+    shares: BTreeMap<TableId, Share>,
+    /// The keys that it gives to rows, anywhere in it. Those operations fail if the key is taken.
+    given: HashSet<(TableId, Vec<u8>)>,
+    /// Those of the operations so far.
+    made: HashSet<(TableId, Vec<u8>)>,
+}
+
+impl<'a> Permits<'a> {
+    pub fn new(user: &'a str, rules: &'a SyncRules, schema: &'a Schema, ops: &[Operation]) -> Self {
+        let given = ops.iter().filter_map(|it| new_key(it, schema.table(it.table)?)).collect();
+        Self { user, rules, schema, shares: BTreeMap::new(), given, made: HashSet::new() }
+    }
+
+    /// Call it for each operation in order, once its form has been checked.
+    pub fn of(&mut self, operation: &Operation) -> Result<Vec<Permit>, Rejection> {
+        let refused = || Reason::NotWritable.because("a user's token can't write this table");
+        let table = self.schema.table(operation.table).ok_or_else(refused)?;
+        let owner = match self.share(table)? {
+            Share::Whole => return Ok(Vec::new()),
+            Share::None | Share::ReadOnly => return Err(refused()),
+            Share::Own(owner) => owner.clone(),
+        };
+        let (key, mut permits) = (Vec::from_iter(operation.key.iter().map(|it| &it.0)), Vec::new());
+        let is_new = !owner.parents.is_empty() && self.made.contains(&encoded(table, &key));
+        if operation.op != Verb::Insert && !is_new {
+            let owned = self.is_owned(table, &owner, &key);
+            let (name, test) = (quote(&table.name), key_test(table));
+            let sql = format!("NOT EXISTS (SELECT 1 FROM {name} WHERE {test}) OR {}", owned.sql);
+            let args = key.iter().copied().chain(&owned.args).cloned().collect();
+            let or_at_start = (!owner.parents.is_empty()).then_some(owned);
+            permits.push(Permit { condition: Statement::new(sql, args), or_at_start });
+        }
+        match (operation.set.get(&owner.column), owner.parents.first()) {
+            (None, _) if operation.op != Verb::Insert => {}
+            (Some(value), None) if owner.stores_as(&value.0, self.user) => {}
+            (Some(value), Some(parent)) => permits.extend(self.for_parent(*parent, &value.0)?),
+            _ => return Err(not_owned()),
+        }
+        self.made.extend(new_key(operation, table));
+        Ok(permits)
+    }
+
+    fn for_parent(&mut self, parent: TableId, key: &Value) -> Result<Option<Permit>, Rejection> {
+        let parent = self.schema.table(parent).expect("the way to the owner has been found");
+        if self.given.contains(&encoded(parent, &[key])) {
+            return Ok(None);
+        }
+        let Share::Own(owner) = self.share(parent)? else { unreachable!("a parent has an owner") };
+        let owner = owner.clone();
+        Ok(Some(Permit { condition: self.is_owned(parent, &owner, &[key]), or_at_start: None }))
+    }
+
+    fn share(&mut self, table: &Table) -> Result<&Share, Rejection> {
+        if !self.shares.contains_key(&table.id) {
+            let share = Share::of(self.rules, self.schema, table);
+            self.shares.insert(table.id, share.map_err(|why| Reason::SchemaChanged.because(why))?);
+        }
+        Ok(&self.shares[&table.id])
+    }
+
+    fn is_owned(&self, table: &Table, owner: &Ownership, key: &[&Value]) -> Statement {
+        let row = format!("(SELECT * FROM {} WHERE {})", quote(&table.name), key_test(table));
+        let (from, args) = owner.rows_of(&row, self.user);
+        let args = key.iter().copied().cloned().chain(args).collect();
+        Statement::new(format!("EXISTS (SELECT 1 {from})"), args)
+    }
+}
+
+pub fn not_owned() -> Rejection {
+    Reason::NotOwned.because("the row that it writes is not this user's, or would no longer be")
+}
+
+/// The key that an insert gives its row, or that an update changes its row's to.
+fn new_key(operation: &Operation, table: &Table) -> Option<(TableId, Vec<u8>)> {
+    let value = |(place, id)| operation.set.get(id).or(operation.key.get(place)).map(|it| &it.0);
+    let key = table.primary_key.iter().enumerate().map(value).collect::<Option<Vec<_>>>()?;
+    let is_set = table.primary_key.iter().any(|id| operation.set.contains_key(id));
+    (is_set && operation.op != Verb::Delete).then(|| encoded(table, &key))
+}
+
+fn encoded(table: &Table, key: &[&Value]) -> (TableId, Vec<u8>) {
+    let mut bytes = Vec::new();
+    key.iter().for_each(|value| value.as_ref().encode(&mut bytes));
+    (table.id, bytes)
+}
