@@ -26,6 +26,7 @@ bug, named after its symptom.
 - [Sync at the home](sync-at-the-home.md)
 - [Clients of our own, for phones and for Python](sync-client.md)
 - [Syncing only a user's own rows](own-rows.md)
+- [The npm package on the direct protocol](direct-client.md)
 - [Sync with unmodified clients](sync.md)
 - [Whose push it is](whose-push.md)
 - [Notes that complete a push](push-notes.md)

@@ -9,13 +9,14 @@ import { Watch } from "./watch.js";
 
 /**
  * Node reads nothing from a session while one of its writes is unfinished, and would write a whole
- * burst at once. So larger bodies take turns, and leave a piece at a time.
+ * burst at once. So larger bodies take turns, and leave no faster than the other end takes them.
  */
 const SMALL_BODY_BYTES = 1024;
 const PIECE_BYTES = 64 << 10;
 const UPLOADS_AT_ONCE = 8;
-/** A write that took this long has waited for the other end, which is therefore still reading. */
-const BLOCKED_WRITE_MS = 100;
+/** After so many bytes, uploads wait for a ping's answer. It grows while those come within this time. */
+const WINDOW_BYTES = { least: 128 << 10, most: 16 << 20 };
+const PROMPT_PONG_MS = 300;
 
 export class Http2 {
   #url;
@@ -27,6 +28,10 @@ export class Http2 {
     () => this.#session.destroy(),
   );
   #uploads = 0;
+  #window = WINDOW_BYTES.least;
+  #unconfirmed = 0;
+  /** @type {Promise<void> | undefined} */
+  #confirming;
   /** @type {Set<() => void>} Each starts a request that waits for its turn. */
   #queued = new Set();
 
@@ -114,18 +119,32 @@ export class Http2 {
     this.#uploads++;
     const closed = new Promise((resolve) => stream.once("close", resolve));
     for (let at = 0; at < body.length && !stream.closed; at += PIECE_BYTES) {
-      const [piece, began] = [body.subarray(at, at + PIECE_BYTES), performance.now()];
-      await Promise.race([closed, new Promise((resolve) => stream.write(piece, resolve))]);
-      if (!stream.closed && performance.now() - began >= BLOCKED_WRITE_MS)
-        this.#watch.noteSignOfLife();
+      const piece = body.subarray(at, at + PIECE_BYTES);
+      const isLast = at + PIECE_BYTES >= body.length;
+      const written = new Promise((done) =>
+        isLast ? stream.end(piece, () => done(null)) : stream.write(piece, done),
+      );
+      await Promise.race([closed, written]);
+      this.#unconfirmed += piece.length;
+      if (this.#unconfirmed >= this.#window)
+        await (this.#confirming ??= this.#confirm().finally(() => (this.#confirming = undefined)));
     }
-    stream.end();
     this.#uploads--;
     for (const start of this.#queued) {
       if (this.#uploads === UPLOADS_AT_ONCE) break;
       this.#queued.delete(start);
       start();
     }
+  }
+
+  /** Ends when the other end has read all that has been written. */
+  async #confirm() {
+    const [bytes, began] = [this.#unconfirmed, performance.now()];
+    if (!this.#session.destroyed) await new Promise((resolve) => this.#session.ping(resolve));
+    this.#watch.noteSignOfLife();
+    this.#unconfirmed -= bytes;
+    const fitting = this.#window * (performance.now() - began < PROMPT_PONG_MS ? 2 : 0.5);
+    this.#window = Math.min(Math.max(fitting, WINDOW_BYTES.least), WINDOW_BYTES.most);
   }
 
   /**
