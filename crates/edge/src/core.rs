@@ -396,6 +396,8 @@ impl Core {
     }
 
     fn upkeep(&mut self) {
+        let versions = self.groups.values().map(|group| group.replica.state.cluster_version);
+        self.env.raft.learn_cluster_version(versions.max().unwrap_or_default());
         let leaders = self.groups.values().filter_map(Group::leader);
         self.env.sending_groups = leaders.filter(|leader| leader.moves.is_sending()).count();
         let mut homes = self.groups.iter().filter(|(id, _)| **id != GroupId::CATALOG);

@@ -10,6 +10,7 @@ use rustix::time::{ClockId, clock_gettime};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use std::{io, sync::Arc};
+use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{GroupId, NodeId};
 use tidewater_replication::{Config, Disk, Event, File, LogWriter, Now, Raft, RealDisk};
 
@@ -52,7 +53,7 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn new(groups: u32) -> io::Result<Self> {
+    fn new(groups: u32, version: u32) -> io::Result<Self> {
         let open = |me| {
             Raft::open(
                 Config::new(me, me.0.into()),
@@ -65,6 +66,7 @@ impl Cluster {
         let groups = (0..groups).map(GroupId).collect();
         let mut cluster = Self { nodes, groups, now: Now::default(), committed: 0, messages: 0 };
         for (raft, _) in &mut cluster.nodes {
+            raft.learn_cluster_version(ClusterVersion(version));
             cluster.groups.iter().for_each(|&group| raft.found(group, &NODES));
         }
         for _ in 0..3000 {
@@ -109,8 +111,12 @@ fn cpu_micros() -> f64 {
 }
 
 /// Each turn makes `each` calls in every group, and waits for them all.
-fn load(what: &str, groups: u32, each: u64, call: impl Fn(&mut Raft, GroupId)) -> io::Result<()> {
-    let mut cluster = Cluster::new(groups)?;
+fn load(
+    what: &str,
+    (groups, each, version): (u32, u64, u32),
+    call: impl Fn(&mut Raft, GroupId),
+) -> io::Result<()> {
+    let mut cluster = Cluster::new(groups, version)?;
     let (turns, start) = (200_000 / (u64::from(groups) * each), cpu_micros());
     for _ in 0..turns {
         for &group in &cluster.groups {
@@ -122,13 +128,14 @@ fn load(what: &str, groups: u32, each: u64, call: impl Fn(&mut Raft, GroupId)) -
     let (cpu, messages) = ((cpu_micros() - start) / calls, cluster.messages as f64 / calls);
     assert!(what != "entry" || cluster.committed as f64 == calls);
     println!(
-        "{what}, {groups} groups x {each} at once: {cpu:.2} µs and {messages:.2} messages each"
+        "{what}, {groups} groups x {each} at once, cluster version {version}: \
+         {cpu:.2} µs and {messages:.2} messages each"
     );
     Ok(())
 }
 
 fn idle(groups: u32) -> io::Result<()> {
-    let (mut cluster, seconds) = (Cluster::new(groups)?, 100);
+    let (mut cluster, seconds) = (Cluster::new(groups, 4)?, 100);
     let start = cpu_micros();
     for _ in 0..seconds * 10 {
         cluster.run(Duration::from_millis(100))?;
@@ -166,11 +173,14 @@ fn syncs(disk: &dyn Disk) -> io::Result<()> {
 
 fn main() -> io::Result<()> {
     let data = Bytes::from(vec![1; ENTRY_BYTES]);
-    for (groups, each) in [(1, 1), (16, 1), (1, 64)] {
-        load("entry", groups, each, |raft, group| {
+    for shape in [(1, 1), (16, 1), (1, 64)]
+        .into_iter()
+        .flat_map(|it| [3, 4].map(|version| (it.0, it.1, version)))
+    {
+        load("entry", shape, |raft, group| {
             raft.propose(group, raft.term(group), data.clone()).expect("the first node leads");
         })?;
-        load("read", groups, each, |raft, group| {
+        load("read", shape, |raft, group| {
             raft.confirm(group).expect("the first node leads");
         })?;
     }

@@ -50,12 +50,25 @@ impl<'a> Reader<'a> {
         codec::take(&mut self.rest).inspect_err(report).ok()
     }
 
+    /// A value in postcard.
+    pub fn take_fixed<T: DeserializeOwned>(&mut self) -> Option<T> {
+        let value;
+        (value, self.rest) = postcard::take_from_bytes(self.rest).ok()?;
+        Some(value)
+    }
+
     pub fn take_entries(&mut self) -> Option<Vec<Entry>> {
-        (0..self.take::<usize>()?).map(|_| self.take_entry()).collect()
+        (0..self.take_number()?).map(|_| self.take_entry()).collect()
+    }
+
+    /// As [`Reader::take`], which would allocate a buffer for it.
+    fn take_number(&mut self) -> Option<u64> {
+        rmp::decode::read_int(&mut self.rest).ok()
     }
 
     fn take_entry(&mut self) -> Option<Entry> {
-        let (term, size) = self.take::<(Term, usize)>()?;
+        rmp::decode::read_array_len(&mut self.rest).ok().filter(|length| *length == 2)?;
+        let (term, size) = (Term(self.take_number()?), self.take_number()? as usize);
         if size == 0 {
             return Some(Entry { term, payload: Payload::Members(self.take::<Box<Members>>()?) });
         }

@@ -1,13 +1,10 @@
-//! What nodes say to each other. A batch is [`VERSION`], then any number of `Some((group,
-//! sender, message))`, then `None` and a [`ClockNote`](crate::peers::ClockNote).
+//! What nodes say to each other, in [batches](crate::batch).
 
 use crate::group::Trust;
 use crate::incarnation::History;
 use crate::{Base, IncarnationId, Index, LogId, Round};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{NodeId, Term};
-
-pub(crate) const VERSION: u8 = 2;
 
 /// Which log a message speaks from.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,19 +1,20 @@
 //! What a node knows of each peer, whatever groups they share: the round trip, whether their
 //! clocks agree, and the batch that is being gathered for it.
 
-use crate::codec::{put, put_entries};
+use crate::batch::Batch;
 use crate::log::Entry;
-use crate::message::{Append, Message, Sender, VERSION};
+use crate::message::{Append, Message, Sender};
 use crate::{Now, timing};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::limits::CLOCK_SKEW;
+use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{GroupId, NodeId, Timestamp};
 
 /// Ends every batch.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct ClockNote {
     /// The sender's steady clock in µs, from an origin that differs at every start.
     stamp: u64,
@@ -53,7 +54,7 @@ pub(crate) struct Lateness {
 
 #[derive(Default)]
 struct Peer {
-    batch: Vec<u8>,
+    batch: Option<Batch>,
     sent_at: Duration,
     /// A group for which it has lately been asked for a floor, or given one.
     floor_of: Option<GroupId>,
@@ -85,6 +86,8 @@ pub(crate) struct Peers {
     pub own_condition: Condition,
     /// The last whose answer confirmed a round of any group.
     pub quickest: Option<NodeId>,
+    /// It decides the layout of new batches.
+    pub cluster_version: ClusterVersion,
 }
 
 impl Peers {
@@ -97,6 +100,7 @@ impl Peers {
             own_lateness: 0,
             own_condition: Condition::default(),
             quickest: None,
+            cluster_version: ClusterVersion::default(),
         }
     }
 
@@ -109,21 +113,18 @@ impl Peers {
         self.origin.wrapping_add(now.steady.as_micros() as u64)
     }
 
-    fn batch(&mut self, to: NodeId) -> &mut Vec<u8> {
-        let batch = &mut self.peers.entry(to).or_default().batch;
-        if batch.is_empty() {
+    fn batch(&mut self, to: NodeId) -> &mut Batch {
+        self.peers.entry(to).or_default().batch.get_or_insert_with(|| {
             self.addressed.push(to);
-            batch.reserve(256);
-            batch.push(VERSION);
-        }
-        batch
+            Batch::new(self.cluster_version)
+        })
     }
 
     pub fn send(&mut self, to: NodeId, group: GroupId, sender: Sender, message: Message) {
         if matches!(message, Message::AskFloor { .. } | Message::Floor(_)) {
             self.peers.entry(to).or_default().floor_of = Some(group);
         }
-        put(self.batch(to), &Some((group, sender, message)));
+        self.batch(to).add(group, sender, message);
     }
 
     pub fn take_group_of_floor(&mut self, node: NodeId) -> Option<GroupId> {
@@ -140,13 +141,12 @@ impl Peers {
         size_bytes: u64,
     ) {
         let batch = self.batch(to);
-        batch.reserve(size_bytes as usize + 128);
-        put(batch, &Some((group, sender, Message::Append(append))));
-        put_entries(batch, entries);
+        batch.add(group, sender, Message::Append(append));
+        batch.add_entries(entries, size_bytes);
     }
 
     pub fn batch_bytes(&self, to: NodeId) -> usize {
-        self.peers.get(&to).map_or(0, |peer| peer.batch.len())
+        self.peers.get(&to).and_then(|peer| peer.batch.as_ref()).map_or(0, Batch::size_bytes)
     }
 
     /// Sends a bare note if nothing else has gone lately, so that followers compare clocks too.
@@ -161,13 +161,11 @@ impl Peers {
         let seal = |to| {
             let peer = self.peers.entry(to).or_default();
             let echo = peer.heard.map(|(theirs, at)| (theirs, stamp.wrapping_sub(at)));
-            let mut batch = std::mem::take(&mut peer.batch);
+            let batch = peer.batch.take().expect("it is addressed");
             let (lateness, condition) = (self.own_lateness, self.own_condition);
             let note = ClockNote { stamp, wall: now.wall, echo, lateness, condition };
-            put(&mut batch, &None::<Message>);
-            put(&mut batch, &note);
             peer.sent_at = now.steady;
-            (to, batch.into())
+            (to, batch.seal(note))
         };
         self.addressed.drain(..).map(seal).collect()
     }

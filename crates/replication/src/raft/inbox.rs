@@ -1,11 +1,11 @@
 //! Reads a peer's batch, and answers for the groups that this node doesn't have.
 
 use super::Raft;
-use crate::codec::Reader;
+use crate::batch::{BatchReader, Read};
 use crate::group::{Admission, floor_after_leaving};
 use crate::incarnation::{History, Verdict};
 use crate::log::{Entry, Log};
-use crate::message::{Message, Sender, VERSION};
+use crate::message::{Message, Sender};
 use crate::shared_log::{Extract, Record};
 use crate::steps::count;
 use crate::{Base, Event, Index, LogId};
@@ -21,11 +21,12 @@ impl Raft {
     }
 
     fn read_batch(&mut self, from: NodeId, batch: &[u8]) -> Option<()> {
-        let mut reader = Reader::new(batch);
-        reader.take::<u8>().filter(|&version| version == VERSION)?;
-        while let Some((group, sender, message)) = reader.take()? {
-            let is_append = matches!(message, Message::Append(_));
-            let entries = if is_append { reader.take_entries()? } else { Vec::new() };
+        let mut reader = BatchReader::new(batch)?;
+        let note = loop {
+            let (group, sender, message, entries) = match reader.read()? {
+                Read::Message(group, sender, message, entries) => (group, sender, message, entries),
+                Read::End(note) => break note,
+            };
             if self.review_leaving(from, group, &sender, &message) == Admission::Drop {
                 continue;
             }
@@ -34,8 +35,8 @@ impl Raft {
                 Some(Admission::Drop) => {}
                 Some(Admission::GiveUp) => self.give_up(group),
             }
-        }
-        self.cx.peers.hear(from, &reader.take()?, self.time);
+        };
+        self.cx.peers.hear(from, &note, self.time);
         Some(())
     }
 

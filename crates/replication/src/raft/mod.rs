@@ -19,6 +19,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};
 use std::{io, sync::Arc, time::Duration};
 use tidewater_model::home::Dispute;
+use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{GroupId, NodeId, Term, Timestamp};
 
 pub struct Raft {
@@ -169,6 +170,11 @@ impl Raft {
     /// it only of a group that holds nothing yet.
     pub fn found_without(&mut self, group: GroupId, absent: &[NodeId]) {
         self.with(group, |group, cx| group.excuse_founders(absent, cx));
+    }
+
+    /// Says that every node can read what this cluster version has.
+    pub fn learn_cluster_version(&mut self, in_force: ClusterVersion) {
+        self.cx.peers.cluster_version = self.cx.peers.cluster_version.max(in_force);
     }
 
     /// Sets the time and fires timers. Cheap: call it before each burst of input.

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::{io, sync::Arc, time::Duration};
 use tidewater_formats::codec;
+use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{GroupId, NodeId, Term, Timestamp};
 use tidewater_replication::*;
 
@@ -133,6 +134,8 @@ impl Cluster {
         match Raft::open(config, Arc::new(disk), bases, self.time_at(id)) {
             Ok((mut raft, writer)) => {
                 raft.set_log_room(self.log_room_bytes);
+                // Both layouts of a batch are in use, as just after an update is finalized.
+                raft.learn_cluster_version(ClusterVersion(3 + id.0 % 2));
                 self.node(id).running = Some(Running { raft, writer, job: None, replicas });
             }
             Err(error) => self.fail(id, &error),
