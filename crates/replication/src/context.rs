@@ -29,7 +29,7 @@ pub(crate) struct Context {
 impl Context {
     /// Whether this node leads only the groups that no other member is able to take.
     pub fn avoids_leading(&self) -> bool {
-        self.avoids_leading || self.is_slow()
+        self.avoids_leading || self.is_slow() || self.fitness.stalls.is_kept_out(self.now)
     }
 
     pub fn is_slow(&self) -> bool {

@@ -13,6 +13,7 @@
 
 use crate::disk_wait::DiskWait;
 use crate::peers::{Condition, Lateness, Peers};
+use crate::stalls::Stalls;
 use crate::steps::count;
 use crate::{Members, timing};
 use std::time::Duration;
@@ -65,6 +66,7 @@ pub(crate) struct Fitness {
     slow_until: Duration,
     /// How long it must keep up before it is trusted again. A relapse doubles it.
     probation: Duration,
+    pub stalls: Stalls,
     pub disk: DiskWait,
     pub has_hung_disk: bool,
 }
@@ -95,7 +97,9 @@ impl Fitness {
     pub fn condition(&self, is_stopping: bool, now: Duration) -> Condition {
         Condition {
             disk_wait_ms: self.disk.longest().as_millis().try_into().unwrap_or(u32::MAX),
-            is_fit: !is_stopping && self.verdict_but_for_disk(now).is_none(),
+            is_fit: !is_stopping
+                && !self.stalls.is_kept_out(now)
+                && self.verdict_but_for_disk(now).is_none(),
         }
     }
 
@@ -146,6 +150,9 @@ impl Fitness {
         if self.is_slow(now) && !can_be_spared && now >= self.faulted_at + timing::FRESH_FAULT {
             tracing::info!("this node serves again, as its peers can't spare it");
             self.slow_until = now;
+        }
+        if !can_be_spared {
+            self.stalls.let_back(now);
         }
         if now < self.window_ends {
             return;

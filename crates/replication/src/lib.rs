@@ -29,6 +29,7 @@ mod peers;
 mod raft;
 mod shared_log;
 pub mod spare;
+mod stalls;
 mod steps;
 mod timing;
 mod types;

@@ -71,6 +71,9 @@ pub const PROBATION: Duration = ms(30_000);
 pub const LONGEST_PROBATION: Duration = ms(60_000);
 /// A node that turns slow again within this has relapsed.
 pub const RELAPSE: Duration = ms(600_000);
+/// How long a node that has twice lost a group by a stall leads none. Each further time doubles it.
+pub const KEPT_OUT: Duration = ms(15_000);
+pub const LONGEST_KEPT_OUT: Duration = ms(480_000);
 
 /// A disk is stuck if one call to it has waited this long, in this window or the last.
 pub const STUCK_DISK: Duration = ms(3000);

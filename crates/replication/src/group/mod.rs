@@ -183,6 +183,9 @@ impl RaftGroup {
     /// Follows nobody, in `term` if that is later than the present one.
     fn stand_down(&mut self, term: Term, cx: &mut Context) {
         if term > self.term {
+            if matches!(self.role, Role::Leader(_)) {
+                cx.fitness.stalls.note_ousted(cx.now);
+            }
             (self.term, self.voted_for, self.promised) = (term, None, None);
         }
         let was = std::mem::replace(&mut self.role, Role::Follower(Follower::default()));

@@ -181,6 +181,9 @@ impl Raft {
     pub fn tick(&mut self, now: Now) {
         let gap = now.steady.saturating_sub(self.time.steady);
         self.cx.now += gap.min(timing::LONGEST_GAP);
+        if gap >= timing::ELECTION {
+            self.cx.fitness.stalls.note_stall(self.cx.now);
+        }
         // The steady clock stands still while the machine is suspended.
         if gap.max(now.wall.since(self.time.wall)) >= timing::PAUSE {
             self.groups.values_mut().for_each(|slot| slot.group.note_pause(&self.cx));

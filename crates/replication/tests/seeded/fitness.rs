@@ -69,6 +69,42 @@ fn a_starved_leader_hands_over_within_five_seconds_and_does_not_flap() {
     }
 }
 
+fn stall(cluster: &mut Cluster, nodes: &[NodeId]) {
+    let until = cluster.now + ms(1500);
+    nodes.iter().for_each(|node| cluster.node(*node).paused_until = until);
+    cluster.run_for(ms(1600));
+}
+
+#[test]
+fn a_node_that_keeps_stalling_waits_ever_longer_for_its_groups() {
+    for seed in 0..10 {
+        let mut cluster = region(seed);
+        let back = |cluster: &mut Cluster| leaders(cluster) == NODES.map(Some);
+        for seconds in [0, 15, 30, 60] {
+            stall(&mut cluster, &[A]);
+            let waited = cluster.run_until(ms(200_000), back).unwrap();
+            assert!((seconds..seconds + 3).contains(&(waited + ms(200)).as_secs()), "{waited:?}");
+        }
+        for _ in 0..40 {
+            stall(&mut cluster, &[A]);
+            assert!(cluster.run_until(ms(6000), back).is_none(), "seed {seed}");
+        }
+        cluster.crash(NODES[2]);
+        cluster.run_until(ms(5000), |it| it.leader(GROUPS[0]) == Some(A)).unwrap();
+    }
+}
+
+#[test]
+fn stalls_that_all_nodes_share_count_against_none() {
+    let mut cluster = region(8);
+    for _ in 0..5 {
+        stall(&mut cluster, &NODES);
+        cluster.run_for(ms(6000));
+    }
+    stall(&mut cluster, &[A]);
+    cluster.run_until(ms(3000), |cluster| leaders(cluster) == NODES.map(Some)).unwrap();
+}
+
 #[test]
 fn a_busy_leader_that_loses_packets_hands_over_within_five_seconds() {
     for seed in 0..10 {
