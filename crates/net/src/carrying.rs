@@ -19,7 +19,7 @@ use tokio_rustls::TlsStream;
 /// Progress is counted in pieces of this size.
 const WRITE_BYTES: usize = 256 << 10;
 
-/// A socket, or TLS over one, or either of those inside a detour.
+/// A socket, or TLS over one, or either of those inside a detour or a tunnel.
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Any {}
 
 impl<S: AsyncRead + AsyncWrite + Unpin + Send + Any> Stream for S {}
@@ -128,7 +128,7 @@ fn dismantle(
             TlsStream::Client(stream) => with_session(stream.into_inner()),
             TlsStream::Server(stream) => with_session(stream.into_inner()),
         },
-        Err(plain) => (*plain.downcast().expect("no loop wants a detour"), None),
+        Err(plain) => (*plain.downcast().map_err(|_| io::ErrorKind::Unsupported)?, None),
     };
     Ok((socket.into_std()?, tls))
 }

@@ -7,6 +7,7 @@ use crate::frame::{Frame, Head, Kind, Traffic};
 use crate::lease::Lease;
 use crate::links::{LoopWaiter, Port};
 use crate::segments::{Meter, Segments};
+use crate::tunnels::{Mouth, Piece};
 use crate::upkeep::TICK;
 use crate::{CallError, Incoming, Net, Responder, Service, Shared};
 use bytes::Bytes;
@@ -100,6 +101,7 @@ struct State {
     /// Some of the waiters may be for a group's leader, which commits only under a lease.
     renews_lease: bool,
     meter: Option<Meter>,
+    tunnels: FxHashMap<u64, Mouth>,
 }
 
 impl State {
@@ -284,6 +286,31 @@ impl Connection {
     /// Queues a message, if there is room.
     pub fn send<T: Serialize + ?Sized>(&self, service: Service, body: &T) {
         let _ = self.push(&mut self.state.lock(), (Kind::Message, service, 0), body);
+    }
+
+    /// A piece is never dropped, since its tunnel bounds them.
+    pub fn send_piece(&self, tunnel: u64, piece: &impl Serialize) {
+        let _ = self.push(&mut self.state.lock(), (Kind::Piece, Service::Node, tunnel), piece);
+    }
+
+    pub fn set_tunnel(&self, number: u64, mouth: Option<Mouth>) {
+        let mut state = self.state.lock();
+        match mouth.filter(|_| !state.closed) {
+            Some(mouth) => state.tunnels.insert(number, mouth),
+            None => state.tunnels.remove(&number),
+        };
+    }
+
+    pub fn pass_to_tunnel(&self, number: u64, piece: Piece) {
+        if let Some(mouth) = self.state.lock().tunnels.get(&number) {
+            let _ = mouth.send(piece);
+        }
+    }
+
+    /// Whether none of this node's calls is out on it, and the peer has answered all else.
+    pub fn is_idle(&self) -> bool {
+        let state = self.state.lock();
+        state.waiters.is_empty() && state.silent_ticks.is_none() && state.buffer.is_empty()
     }
 
     /// Ends one of the peer's calls with its reply.
@@ -544,6 +571,7 @@ impl Connection {
                 net.take_parcel(self.peer, &body);
                 return self.signal(&mut self.state.lock(), (Kind::Reply, service, call));
             }
+            Kind::Piece => return net.take_piece(self, call, &body),
             Kind::Reply => Ok(body),
             Kind::Refused => Err(CallError::NotSent),
             Kind::Dropped => Err(CallError::Unknown),

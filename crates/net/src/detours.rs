@@ -9,12 +9,13 @@ use crate::frame::Traffic;
 use crate::{Net, Service};
 use parking_lot::{Mutex, RwLock};
 use rand::seq::IndexedRandom;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::time::Duration;
 use tidewater_model::NodeId;
+use tidewater_model::config::Role;
 use tokio::time::Instant;
 
-/// A detour ends once the direct link has been answering for this long.
+/// A detour ends once the direct link has been answering for this long, and has carried a [probe](crate::probing).
 const SOUND_FOR: Duration = Duration::from_secs(1);
 /// The node may well be down, and each try costs a handshake.
 const TRY_EVERY: Duration = Duration::from_millis(500);
@@ -24,12 +25,16 @@ pub(crate) struct Detours {
     ways: RwLock<FxHashMap<NodeId, Detour>>,
     /// When one was last tried on the off chance.
     tried: Mutex<FxHashMap<NodeId, Instant>>,
+    /// The nodes whose links are being probed.
+    pub doubted: Mutex<FxHashSet<NodeId>>,
 }
 
 #[derive(Clone, Copy)]
 struct Detour {
     through: NodeId,
     last_trouble: Instant,
+    /// The direct link has carried a probe since then.
+    is_probed: bool,
 }
 
 impl Net {
@@ -37,7 +42,7 @@ impl Net {
     /// way from when the node has greeted this one there, so one that is dead changes nothing.
     pub fn seek_detour(&self, to: NodeId, through: NodeId) {
         if to != through && ![to, through].contains(&self.me()) {
-            let detour = Detour { through, last_trouble: Instant::now() };
+            let detour = Detour { through, last_trouble: Instant::now(), is_probed: false };
             let through = self.0.detours.ways.write().entry(to).or_insert(detour).through;
             self.connection(to, Traffic::Through(through));
         }
@@ -83,11 +88,26 @@ impl Net {
             if !direct.is_open()
                 || direct.silence() > self.round_trip(*to) + 3 * crate::upkeep::TICK
             {
-                detour.last_trouble = Instant::now();
+                (detour.last_trouble, detour.is_probed) = (Instant::now(), false);
+            } else if !detour.is_probed {
+                self.doubt_link(*to);
             }
             direct.ping();
             let tunnel = self.existing(*to, Traffic::Through(detour.through));
-            tunnel.is_some_and(|it| !it.is_closed()) && detour.last_trouble.elapsed() < SOUND_FOR
+            let is_mended = detour.is_probed && detour.last_trouble.elapsed() >= SOUND_FOR;
+            tunnel.is_some_and(|it| !it.is_closed()) && !is_mended
         });
+    }
+
+    pub(crate) fn note_sound_link(&self, to: NodeId) {
+        self.0.detours.ways.write().entry(to).and_modify(|detour| detour.is_probed = true);
+    }
+
+    /// The edges of this node's region and of the other's, so that a database passes through no third.
+    pub fn neighbours(&self, other: NodeId) -> Vec<NodeId> {
+        let config = self.config();
+        let regions = [self.me(), other].map(|id| config.node(id).map(|node| &node.region));
+        let near = config.with_role(Role::Edge).filter(|it| regions.contains(&Some(&it.region)));
+        near.map(|edge| edge.id).collect()
     }
 }

@@ -15,7 +15,7 @@ use tidewater_formats::{codec, earlier};
 use tidewater_model::config::Role;
 use tidewater_model::updates::{ClusterVersion, NodeVersion};
 use tidewater_model::{NodeId, lineage::ClusterId};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
@@ -25,6 +25,8 @@ use tokio_util::task::AbortOnDropHandle;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 /// For this long after a failed dial, calls fail at once.
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+/// How often a connection in a tunnel looks whether it could have a socket again.
+const TRY_SOCKET_EVERY: Duration = Duration::from_secs(10);
 
 /// Reads, writes and encrypts for [`Traffic::Copy`], [`Traffic::Overflow`] and detours.
 pub(crate) static COPIES: LazyLock<Runtime> = LazyLock::new(|| {
@@ -37,6 +39,7 @@ struct Greeted {
     stream: Box<dyn Stream>,
     /// The highest that both know.
     version: ClusterVersion,
+    is_in_a_tunnel: bool,
 }
 
 /// It is answered with a [`NodeVersion`].
@@ -65,6 +68,8 @@ pub(crate) async fn connect(net: Net, connection: Arc<Connection>) {
         Ok(greeted) => {
             let region = net.config().node(connection.peer).map(|peer| peer.region.clone());
             let delay = one_way_delay(&net, &connection, &region.unwrap_or_default());
+            let leaving = || tokio::spawn(leave_tunnel(net.clone(), connection.clone()));
+            let _leaving = greeted.is_in_a_tunnel.then(leaving).map(AbortOnDropHandle::new);
             run(&net, &connection, greeted, delay).await;
         }
         Err(error) => {
@@ -79,11 +84,35 @@ pub(crate) async fn connect(net: Net, connection: Arc<Connection>) {
     forget(&net, &connection);
 }
 
+/// Makes way for a new connection once a socket opens, and closes this one when its calls have ended.
+async fn leave_tunnel(net: Net, connection: Arc<Connection>) {
+    let peer = connection.peer;
+    tracing::warn!(%peer, "new connections to a peer fail, so an open one carries more: check the firewall");
+    sleep(TRY_SOCKET_EVERY).await;
+    while open_socket(&net, peer).await.is_err() {
+        sleep(TRY_SOCKET_EVERY).await;
+    }
+    forget(&net, &connection);
+    // Whoever has just picked it has the time to make a call.
+    sleep(TRY_SOCKET_EVERY).await;
+    while !connection.is_idle() {
+        sleep(TRY_SOCKET_EVERY).await;
+    }
+    connection.close();
+}
+
 async fn run(net: &Net, connection: &Arc<Connection>, greeted: Greeted, delay: Duration) {
-    let (traffic, net, connection) = (connection.traffic, net.clone(), connection.clone());
+    let (traffic, peer) = (connection.traffic, connection.peer);
+    let (net, connection) = (net.clone(), connection.clone());
     let running = async move {
         let _watch = close_once_outgrown(&net, &connection, greeted.version);
         carry(&net, connection, greeted.stream, delay).await;
+        // It may have ended since a large packet never arrived.
+        if traffic == Traffic::Fast
+            && net.config().node(peer).is_some_and(|it| it.role == Role::Edge)
+        {
+            net.doubt_link(peer);
+        }
     };
     match traffic {
         Traffic::Copy
@@ -118,7 +147,10 @@ fn one_way_delay(net: &Net, connection: &Connection, region: &str) -> Duration {
 
 async fn dial(net: &Net, connection: &Connection) -> io::Result<Greeted> {
     let (peer, hop, traffic) = (connection.peer, connection.next_hop(), connection.traffic);
-    let socket = open_socket(net, hop).await?;
+    let socket = match open_socket(net, hop).await {
+        Ok(socket) => socket,
+        Err(error) => return dial_through_tunnel(net, connection, &error).await.ok_or(error),
+    };
     connection.set_meter(net, Meter::of(&socket));
     let handshakes = async {
         let first = greet(net, socket, hop, traffic, Some(peer).filter(|it| *it != hop)).await?;
@@ -128,6 +160,11 @@ async fn dial(net: &Net, connection: &Connection) -> io::Result<Greeted> {
         }
     };
     timeout(HANDSHAKE_TIME, handshakes).await?
+}
+
+async fn dial_through_tunnel(net: &Net, inner: &Connection, error: &io::Error) -> Option<Greeted> {
+    let greeting = greet(net, net.tunnel_for(inner, error)?, inner.peer, inner.traffic, None);
+    Some(Greeted { is_in_a_tunnel: true, ..timeout(HANDSHAKE_TIME, greeting).await.ok()?.ok()? })
 }
 
 async fn open_socket(net: &Net, node: NodeId) -> io::Result<TcpStream> {
@@ -167,7 +204,7 @@ async fn greet(
     };
     say(&mut stream, &greeting).await?;
     let answer = codec::decode(&listen(&mut stream).await?).map_err(io::Error::other)?;
-    Ok(Greeted { stream, version: net.agree_with(&answer)? })
+    Ok(Greeted { stream, version: net.agree_with(&answer)?, is_in_a_tunnel: false })
 }
 
 async fn say(writer: &mut impl Stream, value: &impl Serialize) -> io::Result<()> {
@@ -191,7 +228,7 @@ async fn put_through(net: Net, mut caller: Box<dyn Stream>, to: NodeId) -> io::R
 pub(crate) async fn accept(net: Net, listener: TcpListener) {
     loop {
         match listener.accept().await {
-            Ok((stream, _)) => drop(tokio::spawn(adopt(net.clone(), stream))),
+            Ok((stream, _)) => drop(tokio::spawn(adopt_socket(net.clone(), stream))),
             Err(error) => {
                 tracing::warn!(%error, "can't accept a peer");
                 sleep(REDIAL_PAUSE).await;
@@ -200,9 +237,21 @@ pub(crate) async fn accept(net: Net, listener: TcpListener) {
     }
 }
 
-/// Runs an accepted connection, and sends on it too unless there is one already.
-async fn adopt(net: Net, stream: TcpStream) {
-    let (began, meter) = (tokio::time::Instant::now(), Meter::of(&stream));
+async fn adopt_socket(net: Net, socket: TcpStream) {
+    if socket.set_nodelay(true).is_ok() {
+        let meter = Meter::of(&socket);
+        adopt(net, socket, meter, true).await;
+    }
+}
+
+/// This node makes no calls in it, so the end that opened it can tell when it is idle.
+pub(crate) async fn adopt_tunnel(net: Net, stream: DuplexStream) {
+    adopt(net, stream, None, false).await;
+}
+
+/// Runs an accepted connection. If it `may_send`, it does so unless there is one already.
+async fn adopt(net: Net, stream: impl Stream, meter: Option<Meter>, may_send: bool) {
+    let began = tokio::time::Instant::now();
     let welcomed = timeout(HANDSHAKE_TIME, welcome(&net, stream)).await;
     let (greeting, greeted) = match welcomed.unwrap_or_else(|e| Err(e.into())) {
         Ok(welcomed) => welcomed,
@@ -214,7 +263,7 @@ async fn adopt(net: Net, stream: TcpStream) {
     }
     let connection = Connection::new(&net, greeting.from, greeting.traffic, began);
     connection.set_meter(&net, meter);
-    {
+    if may_send {
         let mut outgoing = net.0.outgoing.write();
         let current =
             outgoing.entry((greeting.from, greeting.traffic)).or_insert(connection.clone());
@@ -227,8 +276,7 @@ async fn adopt(net: Net, stream: TcpStream) {
     forget(&net, &connection);
 }
 
-async fn welcome(net: &Net, stream: TcpStream) -> io::Result<(Greeting, Greeted)> {
-    stream.set_nodelay(true)?;
+async fn welcome(net: &Net, stream: impl Stream) -> io::Result<(Greeting, Greeted)> {
     let (certificate, mut stream): (_, Box<dyn Stream>) = match net.certificates() {
         Some(tls) => {
             let stream = tls.for_peers().accept(stream).await?;
@@ -261,7 +309,7 @@ async fn welcome(net: &Net, stream: TcpStream) -> io::Result<(Greeting, Greeted)
     }
     let agreed = net.agree_with(&greeting.version);
     say(&mut stream, &net.own_version()).await?;
-    Ok((greeting, Greeted { stream, version: agreed? }))
+    Ok((greeting, Greeted { stream, version: agreed?, is_in_a_tunnel: false }))
 }
 
 fn forget(net: &Net, connection: &Arc<Connection>) {

@@ -1,6 +1,7 @@
 //! What goes over a connection: a length, a kind, a service, a call number and a body.
 
 use bytes::{Buf, Bytes, BytesMut};
+use serde::de::value::U32Deserializer;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io::{self, Write};
 use tidewater_formats::codec;
@@ -128,6 +129,8 @@ pub(crate) enum Kind {
     Renewal,
     /// Until it is abandoned here, renewals here also count for this call on another connection.
     StandsFor,
+    /// A part of the [tunnel](crate::tunnels) with this number. It waits for cluster version 4.
+    Piece,
 }
 
 impl Kind {
@@ -152,12 +155,24 @@ pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     bytes.into()
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(body: &[u8]) -> Option<T> {
+pub(crate) fn decode<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Option<T> {
     codec::decode(body)
         .inspect_err(|error| {
             tracing::error!(%error, kind = std::any::type_name::<T>(), "unreadable peer message");
         })
         .ok()
+}
+
+/// As [`codec::split_pair`], whose general decoder allocates for each frame.
+fn split_head(frame: &[u8]) -> Option<(Head, &[u8])> {
+    fn variant<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+        let number = rmp::decode::read_int(bytes).ok()?;
+        T::deserialize(U32Deserializer::<serde::de::value::Error>::new(number)).ok()
+    }
+    /// The start of a pair whose first half is a triple.
+    const LISTS: [u8; 2] = [0x92, 0x93];
+    let rest = &mut frame.strip_prefix(&LISTS)?;
+    Some(((variant(rest)?, variant(rest)?, rmp::decode::read_int(rest).ok()?), rest))
 }
 
 /// A buffer that refuses to grow past a length.
@@ -218,7 +233,7 @@ impl Frame {
         }
         buffer.advance(4);
         let frame = buffer.split_to(length).freeze();
-        let ((kind, service, call), body) = codec::split_pair(&frame)
+        let ((kind, service, call), body) = split_head(&frame)
             .ok_or_else(|| io::Error::other("unknown kind of frame or service"))?;
         Ok(Some(Self { kind, service, call, body: frame.slice_ref(body) }))
     }

@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 pub struct Incoming {
     pub from: NodeId,
     pub service: Service,
-    /// Postcard. It shares the connection's read buffer, so don't keep it for long.
+    /// It shares the connection's read buffer, so don't keep it for long.
     pub body: Bytes,
     pub responder: Responder,
 }
@@ -25,6 +25,11 @@ impl Incoming {
     /// Logs a body that isn't a `T`.
     pub fn decode<T: DeserializeOwned>(&self) -> Option<T> {
         frame::decode(&self.body)
+    }
+
+    /// As [`Incoming::decode`] for a body of plain bytes, which are not copied.
+    pub fn bytes(&self) -> Option<Bytes> {
+        frame::decode(&self.body).map(|bytes| self.body.slice_ref(bytes))
     }
 
     pub fn reply<T: Serialize + ?Sized>(self, reply: &T) {

@@ -25,9 +25,11 @@ mod links;
 pub mod loopback;
 mod overflow;
 mod parting;
+mod probing;
 mod segments;
 mod settings;
 pub mod tls;
+mod tunnels;
 mod upkeep;
 mod versions;
 
@@ -377,6 +379,9 @@ impl Net {
         let refused = match self.0.services.read().get(&incoming.service) {
             Some(Sink::Task(queue)) => queue.try_send(incoming).err().map(|it| it.into_inner()),
             Some(Sink::Loop(port)) => port.deliver(incoming),
+            None if incoming.service == Service::Probe => {
+                return incoming.reply(probing::LARGE_PROBE);
+            }
             None => Some(incoming),
         };
         if let Some(incoming) = refused {

@@ -10,6 +10,7 @@ mod test_loop;
 mod on_tasks {
     mod calls;
     mod overflow;
+    mod tunnels;
 
     fn drive(_: &tidewater_net::Net) {}
 }
@@ -18,6 +19,7 @@ mod on_tasks {
 mod on_loops {
     mod calls;
     mod overflow;
+    mod tunnels;
 
     fn drive(net: &tidewater_net::Net) {
         crate::test_loop::TestLoop::start(net, &[]);
