@@ -266,15 +266,6 @@ impl Net {
         receiver
     }
 
-    /// As [`Net::serve_all`], for a shell with several threads. The first one's queue gets everything.
-    pub fn serve_on_threads(
-        &self,
-        services: &[Service],
-        threads: usize,
-    ) -> Vec<mpsc::Receiver<Incoming>> {
-        (0..threads).map(|it| self.serve_all(if it == 0 { services } else { &[] })).collect()
-    }
-
     /// Sends a message that may be lost. The receiver reads it with [`Incoming::decode`].
     pub fn send<Message: Serialize + ?Sized>(
         &self,

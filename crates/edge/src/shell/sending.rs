@@ -4,7 +4,6 @@ use super::{Inbox, Input};
 use crate::{Core, PeerMessage};
 use bytes::Bytes;
 use tidewater_model::NodeId;
-use tidewater_model::config::Role;
 use tidewater_net::{Net, Service};
 
 pub fn send_batch(net: &Net, core: &mut Core, to: NodeId, batch: &Bytes) {
@@ -27,14 +26,6 @@ pub fn send_message(net: &Net, inbox: &Inbox, core: &mut Core, to: NodeId, messa
             inbox.send(Input::for_core(move |core| core.note_carried(load)));
         }
     };
-    let go_betweens = move |net: &Net| if is_of_a_move { neighbours(net, to) } else { Vec::new() };
+    let go_betweens = move |net: &Net| if is_of_a_move { net.neighbours(to) } else { Vec::new() };
     net.send_and_follow(to, service, message, go_betweens, ended);
-}
-
-/// The edges of this node's region and of the other's, so that a database passes through no third.
-fn neighbours(net: &Net, other: NodeId) -> Vec<NodeId> {
-    let config = net.config();
-    let regions = [net.me(), other].map(|id| config.node(id).map(|node| &node.region));
-    let near = config.with_role(Role::Edge).filter(|edge| regions.contains(&Some(&edge.region)));
-    near.map(|edge| edge.id).collect()
 }

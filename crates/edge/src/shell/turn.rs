@@ -220,9 +220,7 @@ impl Loop {
                 }
                 message.reply(&tidewater_model::Result::<NodeStatus>::Ok(status));
             }
-            Service::Raft => {
-                message.decode().into_iter().for_each(|it| core.raft_message(from, it))
-            }
+            Service::Raft => message.bytes().into_iter().for_each(|it| core.raft_message(from, it)),
             _ => message.decode().into_iter().for_each(|it| core.peer_message(from, it)),
         }
     }
