@@ -132,7 +132,7 @@ impl Engine {
     ) -> Result<Option<Commit>, Stop> {
         let Survey { shortcut, shape, part, reached } = survey;
         host.capture.borrow_mut().start_from(shape.clone());
-        let sequences = || match shape.has_sequences && route.writes() {
+        let sequences = || match shape.has_sequences && route.counts() {
             true => self.transact(host, part, |connection| Sequences::read(connection, shape)),
             false => Ok(Sequences::default()),
         };

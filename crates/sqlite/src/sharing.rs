@@ -65,6 +65,12 @@ pub fn create_tree(connection: &Connection, has_rowids: bool) -> rusqlite::Resul
     Db::of(connection).create_tree(if has_rowids { BTREE_INTKEY } else { BTREE_BLOBKEY })
 }
 
+/// Frees a b-tree likewise, on a connection that has loaded no schema. Returns the root page of the
+/// one that auto-vacuum has moved into its place, or zero.
+pub fn drop_tree(connection: &Connection, root: u32) -> rusqlite::Result<u32> {
+    Db::of(connection).drop_tree(root as i32).map(|moved| moved as u32)
+}
+
 /// Whether the module is there only once a statement has named it, perhaps another tenant's.
 #[unsafe(export_name = "twIsMadeOnUse")]
 extern "C" fn is_made_on_use(module: Module) -> bool {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewater_engine::*;
 use tidewater_model::Version;
 use tidewater_model::sql::{SqlRequest, Statement};
-use tidewater_schema::{Migration, publish};
+use tidewater_schema::{Migration, Route, publish};
 
 fn at_home() -> Allowance {
     Allowance { is_home: true, ..Allowance::default() }
@@ -28,11 +28,20 @@ impl Home {
         let long = engine.upgrade_the_long_way(self.context(Budget::Full), to, &at_home());
         let long = done(long).expect("the long way succeeds too");
         assert_eq!((&short.changes, short.writer), (&long.changes, long.writer));
-        assert_eq!(self.contents_after(&short), self.contents_after(&long));
+        let [(contents, layout), (long_contents, long_layout)] =
+            [&short, &long].map(|it| self.contents_after(it));
+        assert_eq!(contents, long_contents);
+        // The long way copies a table that loses columns to other b-trees.
+        let app = self.app.as_ref().unwrap();
+        let from = self.log.last().unwrap().version;
+        if !Route::new(app, from, to).unwrap().drops_columns() {
+            assert_eq!(layout, long_layout);
+        }
         Some(short)
     }
 
-    fn contents_after(&self, commit: &Commit) -> String {
+    /// What the database holds, and how its schema is laid out.
+    fn contents_after(&self, commit: &Commit) -> (String, String) {
         let mut copy = Self::new(&Engine::new(), None);
         (copy.pages, copy.app) = (self.pages.clone(), self.app.clone());
         copy.pages.apply(&commit.delta);
@@ -43,17 +52,22 @@ impl Home {
             }
             other => panic!("{other:?} is no name"),
         });
-        // The cookie comes from the fingerprint, which covers the stored text, its order and the roots.
-        let whole =
-            ["PRAGMA schema_version", "PRAGMA integrity_check", "SELECT * FROM sqlite_schema"];
-        let all = tables.map(|name| format!("SELECT * FROM {name}")).chain(whole.map(String::from));
+        let whole = [
+            "PRAGMA integrity_check",
+            "SELECT type, name, tbl_name, sql FROM sqlite_schema ORDER BY 1, 2",
+        ];
+        let all = tables
+            .flat_map(|name| {
+                ["*", "_rowid_"].map(|it| format!("SELECT {it} FROM {name} NOT INDEXED"))
+            })
+            .chain(whole.map(String::from));
         let mut header = [0; PAGE_BYTES];
         assert!(copy.pages.read(0, &mut header).is_ok());
-        format!(
-            "{:?} {:?}",
-            Vec::from_iter(all.map(|sql| copy.sql(&sql))),
-            &header[..FINGERPRINT_END]
-        )
+        let contents = format!("{:?}", Vec::from_iter(all.map(|sql| copy.sql(&sql))));
+        // The cookie comes from the fingerprint, which covers the stored text, its order and the roots.
+        let layout =
+            ["PRAGMA schema_version", "SELECT * FROM sqlite_schema"].map(|it| copy.sql(it));
+        (contents, format!("{layout:?} {:?}", &header[..FINGERPRINT_END]))
     }
 }
 
@@ -121,7 +135,7 @@ fn ordinary_releases_take_a_shortcut_with_or_without_own_tables() {
             ("ALTER TABLE w ADD b; UPDATE w SET b = rowid; CREATE UNIQUE INDEX by_b ON w(b)", true),
             ("INSERT INTO words VALUES ('pump')", false),
             ("ALTER TABLE w ADD c CHECK (c > 0)", false),
-            ("DROP INDEX by_a", false),
+            ("DROP INDEX by_a", true),
             ("", true),
             ("ALTER TABLE w ALTER a TO a NOT NULL", false),
             ("ALTER TABLE w ALTER a TO a TEXT NOT NULL", false),
@@ -131,6 +145,63 @@ fn ordinary_releases_take_a_shortcut_with_or_without_own_tables() {
             assert_eq!(upgrade(&mut home, sql).is_some(), is_short, "{sql}");
         }
     }
+}
+
+/// Publishes a version that retires all others. Returns the shortcut's commit, if there is one.
+fn retire(home: &mut Home, sql: &str) -> Option<Commit> {
+    let app = home.app.as_mut().unwrap();
+    let to = app.newest().next();
+    let migration = Migration { sql: sql.into(), retire_before: Some(to), ..Migration::default() };
+    app.push(Arc::new(publish(app, &migration).unwrap()));
+    home.checked_shortcut(to)
+}
+
+#[test]
+fn releases_that_retire_columns_and_tables_take_a_shortcut() {
+    let tables =
+        "CREATE TABLE wide(old TEXT, id TEXT PRIMARY KEY, price REAL, body, of REFERENCES t);
+        CREATE INDEX by_price ON wide(price); ALTER TABLE t ADD old;
+        CREATE TABLE counted(id INTEGER PRIMARY KEY AUTOINCREMENT);
+        CREATE TABLE typed(old ANY, id INTEGER PRIMARY KEY AUTOINCREMENT, a ANY, r REAL) STRICT";
+    let rows = [
+        "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 300) INSERT INTO wide(rowid, old, id, \
+         price, body) SELECT 7 * i - 50, printf('%.*c', i * 20, 'x'), -i, i / 2.0, zeroblob(i % 9 * 900) FROM n",
+        "INSERT INTO typed VALUES (1, 5, '007', 2), (2, 9, 1.0, NULL)",
+        "UPDATE t SET old = n",
+    ];
+    for own in ["", "CREATE TABLE mine(of UNIQUE REFERENCES t); INSERT INTO mine VALUES (1)"] {
+        let mut home = workspace(3, "");
+        upgrade(&mut home, tables).unwrap();
+        rows.into_iter()
+            .chain(own.split_terminator(';'))
+            .for_each(|it| drop(home.sql(it).unwrap()));
+        for (dropping, retiring) in [
+            ("ALTER TABLE wide ADD late REAL DEFAULT 3; ALTER TABLE wide DROP old", ""),
+            (
+                "ALTER TABLE t DROP old; ALTER TABLE typed DROP old",
+                "ALTER TABLE t ADD b TEXT DEFAULT 4",
+            ),
+            (
+                "ALTER TABLE wide DROP body",
+                "CREATE INDEX by_late ON wide(late); UPDATE wide SET of = 1",
+            ),
+            ("DROP TABLE other_0", "CREATE TABLE fresh(a UNIQUE); CREATE INDEX by_a ON u(a)"),
+            ("DROP INDEX by_price; CREATE INDEX by_price ON wide(price, id)", "DROP INDEX by_a"),
+            ("DROP TABLE typed; ALTER TABLE other_1 DROP title", "DROP TABLE wide"),
+        ] {
+            upgrade(&mut home, dropping).expect(dropping);
+            let commit = retire(&mut home, retiring).expect(dropping);
+            home.apply(Some(commit));
+            assert_eq!(home.value("PRAGMA integrity_check"), "ok".into());
+        }
+    }
+}
+
+#[test]
+fn a_retirement_that_would_raise_a_counter_is_left_to_the_long_way() {
+    let mut home = workspace(0, "UPDATE t SET id = 50 WHERE id = 3");
+    upgrade(&mut home, "ALTER TABLE t ADD old").unwrap();
+    assert!(retire(&mut home, "ALTER TABLE t DROP old").is_none());
 }
 
 #[test]

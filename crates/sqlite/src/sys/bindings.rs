@@ -81,6 +81,7 @@ structures! {
     Btree = "Btree" {
         unsafe_calls {
             create(root: Field<u32>, flags: i32) -> i32 = "sqlite3BtreeCreateTable(it, root, flags)";
+            drop_tree(root: i32, moved: Field<i32>) -> i32 = "sqlite3BtreeDropTable(it, root, moved)";
         }
     }
 

@@ -54,12 +54,24 @@ impl Db {
         unsafe { Array::new(self.files(), 2).get_unchecked(1) }
     }
 
-    /// Returns its root page.
-    pub fn create_tree(self, flags: i32) -> rusqlite::Result<u32> {
-        let mut root = 0;
+    /// The main file's, if a write transaction is open.
+    fn written_btree(self) -> Option<super::Btree> {
         // SAFETY: the connection is open.
         let state = unsafe { ffi::sqlite3_txn_state(self.raw(), c"main".as_ptr()) };
-        let btree = self.main().btree().filter(|_| state == ffi::SQLITE_TXN_WRITE);
+        self.main().btree().filter(|_| state == ffi::SQLITE_TXN_WRITE)
+    }
+
+    /// Returns the root page that has moved to `root`, or zero.
+    pub fn drop_tree(self, root: i32) -> rusqlite::Result<i32> {
+        let (mut moved, btree) = (0, self.written_btree());
+        // SAFETY: a write transaction is open.
+        let code = btree.map(|it| Field::lend(&mut moved, |to| unsafe { it.drop_tree(root, to) }));
+        checked(code.unwrap_or(ffi::SQLITE_MISUSE)).map(|()| moved)
+    }
+
+    /// Returns its root page.
+    pub fn create_tree(self, flags: i32) -> rusqlite::Result<u32> {
+        let (mut root, btree) = (0, self.written_btree());
         // SAFETY: a write transaction is open.
         let code = btree.map(|it| Field::lend(&mut root, |root| unsafe { it.create(root, flags) }));
         checked(code.unwrap_or(ffi::SQLITE_MISUSE)).map(|()| root)

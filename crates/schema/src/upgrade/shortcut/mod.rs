@@ -1,11 +1,12 @@
-//! Upgrades whose cost doesn't grow with the schema: those that change text, add tables and indexes,
-//! and run plain writes.
+//! Upgrades whose cost doesn't grow with the schema: those that change text, add or drop tables,
+//! columns and indexes, and run plain writes.
 //!
 //! A [`Route`] is worked out once for two versions, and a [`Shortcut`] once for each `sqlite_schema`
 //! that takes it. A shortcut gives the schema, the rows and the changes that [`upgrade`](super::upgrade)
 //! gives at a home. It never judges a database: after any error, that function has the word.
 
 mod edits;
+mod narrowing;
 mod part;
 mod route;
 mod survey;
@@ -24,7 +25,7 @@ use route::{Leg, Writes};
 use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use tidewater_model::changes::Changes;
-use tidewater_sqlite::sharing::create_tree;
+use tidewater_sqlite::sharing::{create_tree, drop_tree};
 
 /// What is done on a borrowed connection.
 pub type Work<'a> = dyn FnMut(&Connection) -> rusqlite::Result<()> + 'a;
@@ -38,11 +39,25 @@ pub struct Shortcut {
     legs: Vec<SurveyedLeg>,
     /// The tables that may have been written, as they are in the end.
     written: Option<Part>,
+    counters: Part,
+}
+
+enum TreeChange {
+    Create {
+        root: u32,
+        has_rowids: bool,
+    },
+    /// The b-tree at `moved` takes its root page, unless that is zero.
+    Drop {
+        root: u32,
+        moved: u32,
+    },
 }
 
 struct SurveyedLeg {
-    /// The root page of each new b-tree, and whether it has rowids.
-    trees: Vec<(u32, bool)>,
+    /// One for each table that loses columns.
+    narrowed: Vec<Part>,
+    trees: Vec<TreeChange>,
     edits: Edits,
     /// The new indexes of tables that may have rows.
     indexes: Vec<(String, Part)>,
@@ -58,7 +73,7 @@ impl Shortcut {
 
     pub fn bytes(&self) -> usize {
         let of_leg = |leg: &SurveyedLeg| {
-            let parts = leg.indexes.iter().map(|it| &it.1).chain(&leg.reach);
+            let parts = leg.indexes.iter().map(|it| &it.1).chain(&leg.reach).chain(&leg.narrowed);
             leg.edits.bytes() + parts.map(Part::bytes).sum::<usize>()
         };
         self.legs.iter().map(of_leg).chain(self.written.iter().map(Part::bytes)).sum()
@@ -74,7 +89,16 @@ impl Shortcut {
     ) -> rusqlite::Result<Changes> {
         let mut touched = Touched(TouchedKeys::Memory(Default::default()));
         for (surveyed, leg) in self.legs.iter().zip(&route.legs) {
-            if !surveyed.edits.is_empty() {
+            for (narrowing, part) in leg.losses.columns.iter().zip(&surveyed.narrowed) {
+                lend(part, &mut |connection| narrowing.run(connection))?;
+            }
+            for name in &leg.losses.counters {
+                let forget = "DELETE FROM sqlite_sequence WHERE name = ?";
+                lend(&self.counters, &mut |it| {
+                    it.prepare_cached(forget)?.execute([name]).map(drop)
+                })?;
+            }
+            if !surveyed.edits.is_empty() || !surveyed.trees.is_empty() {
                 lend(&Part::default(), &mut |connection| surveyed.reshape(connection))?;
             }
             for (name, part) in &surveyed.indexes {
@@ -96,8 +120,14 @@ impl Shortcut {
 
 impl SurveyedLeg {
     fn reshape(&self, connection: &Connection) -> rusqlite::Result<()> {
-        for &(root, has_rowids) in &self.trees {
-            require(create_tree(connection, has_rowids)? == root, "a b-tree has another root")?;
+        for change in &self.trees {
+            let is_as_surveyed = match *change {
+                TreeChange::Create { root, has_rowids } => {
+                    create_tree(connection, has_rowids)? == root
+                }
+                TreeChange::Drop { root, moved } => drop_tree(connection, root)? == moved,
+            };
+            require(is_as_surveyed, "a b-tree has another root")?;
         }
         self.edits.apply(connection)
     }

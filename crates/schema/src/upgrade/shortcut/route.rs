@@ -2,6 +2,7 @@
 
 use super::super::wording::same_tree;
 use super::super::{NamedStorage, misfit, no_version, partings, unavailable};
+use super::narrowing::Narrowing;
 use super::require;
 use crate::App;
 use crate::plan::{Action, Plan, PlanStep, StatementSettings};
@@ -26,7 +27,17 @@ pub(super) struct Leg {
     pub to: Arc<NamedStorage>,
     /// The rows of the new b-trees as SQLite words them, in the order in which they are made.
     pub made: Vec<Row>,
+    pub losses: Losses,
     pub writes: Option<Writes>,
+}
+
+/// What a change of storage takes away, by the names that it had.
+#[derive(Default)]
+pub(super) struct Losses {
+    pub columns: Vec<Narrowing>,
+    /// Indexes and then tables, in the order in which they are dropped.
+    pub objects: Vec<String>,
+    pub counters: Vec<String>,
 }
 
 /// All of one migration's statements.
@@ -57,7 +68,9 @@ impl Route {
         let (mut legs, mut reached) = (Vec::new(), Arc::new(named(from)?));
         let mut go_to = |next, writes| -> rusqlite::Result<()> {
             let from = std::mem::replace(&mut reached, Arc::new(next));
-            legs.push(Leg { made: made(&from, &reached)?, from, to: reached.clone(), writes });
+            let losses = losses(&from, &reached)?;
+            let made = made(&from, &reached, &losses)?;
+            legs.push(Leg { from, to: reached.clone(), made, losses, writes });
             Ok(())
         };
         for version in writing {
@@ -88,6 +101,16 @@ impl Route {
         self.legs.iter().any(|leg| leg.writes.is_some())
     }
 
+    /// Whether `sqlite_sequence` may change.
+    pub fn counts(&self) -> bool {
+        self.writes() || self.legs.iter().any(|leg| !leg.losses.counters.is_empty())
+    }
+
+    /// Whether a table loses columns, and so keeps root pages that the long way would change.
+    pub fn drops_columns(&self) -> bool {
+        self.legs.iter().any(|leg| !leg.losses.columns.is_empty())
+    }
+
     pub(super) fn end(&self) -> &NamedStorage {
         &self.legs.last().expect("a route has a leg").to
     }
@@ -109,12 +132,35 @@ fn plain_write(
     Ok((shape.lens.rewrite_any(sql).map_err(unreadable)?.into_owned(), *settings))
 }
 
-/// Fails unless every b-tree of `from` is right for `to` as it is.
-fn made(from: &NamedStorage, to: &NamedStorage) -> rusqlite::Result<Vec<Row>> {
+/// Fails unless every b-tree of `from` is right for `to` without those.
+fn losses(from: &NamedStorage, to: &NamedStorage) -> rusqlite::Result<Losses> {
+    let indexes = from.storage.indexes.iter().filter(|it| !to.storage.indexes.contains(it));
+    let mut losses =
+        Losses { objects: indexes.map(|it| it.name.clone()).collect(), ..Losses::default() };
+    for old in &from.storage.tables {
+        match to.storage.table(old.id) {
+            Some(new) if same_tree(old, new) => {}
+            Some(new) => losses.columns.push(Narrowing::new(from, old, new)?),
+            None => {
+                require(
+                    to.lens.tables().all(|it| it.id != old.id),
+                    "a table is taken for a shadow",
+                )?;
+                losses.objects.push(from.names.table(old.id));
+                losses.counters.extend(old.counters.iter().cloned());
+            }
+        }
+    }
+    let mut counters = to.storage.tables.iter().flat_map(|it| &it.counters);
+    require(!counters.any(|it| losses.counters.contains(it)), "a counter passes to another table")?;
+    // Only the long way records that `sqlite_sequence` outlives its last counter.
+    let keeps_a_counter = to.storage.tables.iter().any(|it| !it.counters.is_empty());
+    require(keeps_a_counter || losses.counters.is_empty(), "the last counter goes")?;
+    Ok(losses)
+}
+
+fn made(from: &NamedStorage, to: &NamedStorage, losses: &Losses) -> rusqlite::Result<Vec<Row>> {
     let (old, new) = (&from.storage, &to.storage);
-    let mut tables = old.tables.iter().map(|table| (table, new.table(table.id)));
-    require(tables.all(|(old, new)| new.is_some_and(|it| same_tree(old, it))), "a table changes")?;
-    require(old.indexes.iter().all(|index| new.indexes.contains(index)), "an index goes")?;
     require(new.tables.iter().all(|it| it.converted().next().is_none()), "it converts values")?;
 
     let indexes = new.indexes.iter().zip(to.lens.entries.iter().filter(|it| it.kind == "index"));
@@ -132,6 +178,8 @@ fn made(from: &NamedStorage, to: &NamedStorage) -> rusqlite::Result<Vec<Row>> {
     rows.retain(|row| row.is_declared_index() || new_tables.contains(&row.table_name));
     // They are added while the old objects still have their names.
     let is_taken = |name| from.lens.entries.iter().any(|it| it.name.eq_ignore_ascii_case(name));
-    require(!rows.iter().any(|row| is_taken(&row.name)), "a name passes to a new b-tree")?;
+    let mut added =
+        rows.iter().filter(|it| !(it.is_declared_index() && losses.objects.contains(&it.name)));
+    require(!added.any(|row| is_taken(&row.name)), "a name passes to a new b-tree")?;
     Ok(rows)
 }
