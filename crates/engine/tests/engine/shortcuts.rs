@@ -205,6 +205,31 @@ fn a_retirement_that_would_raise_a_counter_is_left_to_the_long_way() {
 }
 
 #[test]
+fn any_number_of_backfills_and_retirements_take_one_shortcut() {
+    for own in ["", "CREATE TABLE mine(a); INSERT INTO mine VALUES (1)"] {
+        let mut home = workspace(2, own);
+        let app = home.app.as_mut().unwrap();
+        for n in 1..=40 {
+            let sql = match n % 4 {
+                0 => format!("ALTER TABLE u DROP c{}; DROP INDEX i{}", n - 3, n - 2),
+                1 => format!("ALTER TABLE u ADD c{n}; UPDATE u SET c{n} = random(), a = a + 1"),
+                2 => format!("CREATE INDEX i{n} ON u(a); INSERT INTO t(n) VALUES ({n}0)"),
+                _ => format!(
+                    "CREATE TABLE t{n}(a); INSERT INTO t{n} SELECT n FROM t; DELETE FROM child"
+                ),
+            };
+            let migration =
+                Migration { sql, retire_before: Some(Version(n + 1)), ..Migration::default() };
+            app.push(Arc::new(publish(app, &migration).unwrap()));
+        }
+        let commit = home.checked_shortcut(Version(41));
+        assert!(commit.is_some());
+        home.apply(commit);
+        assert_eq!(home.value("SELECT sum(a) FROM u"), 31.into());
+    }
+}
+
+#[test]
 fn what_a_database_does_not_fit_is_left_to_the_long_way() {
     for (own, sql) in [
         ("SELECT 1", "CREATE UNIQUE INDEX one ON u(a)"),

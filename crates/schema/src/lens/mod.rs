@@ -159,6 +159,13 @@ impl Lens {
         lens
     }
 
+    /// A lens that only captures a migration's changes to these tables, as this one does.
+    pub(crate) fn capturing<'a>(&self, tables: impl Iterator<Item = &'a str>) -> Self {
+        let tables = tables.filter_map(|name| Some((name.to_owned(), self.table(name)?.clone())));
+        let loose_keys = self.loose_keys.clone();
+        Self { writer: self.writer, tables: tables.collect(), loose_keys, ..Self::default() }
+    }
+
     pub(crate) fn claim_names(&mut self, schema: &Schema) {
         let tables = schema.tables.iter().map(|table| &table.name);
         let objects = schema.objects.iter().map(|object| &object.name);

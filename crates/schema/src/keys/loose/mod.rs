@@ -24,7 +24,7 @@ use tidewater_sqlite::has_deferred_violations;
 const VALUES_TO_A_STATEMENT: usize = 4096;
 
 /// A dropped foreign key that a writer's connection doesn't keep whole, in that writer's names.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct LooseKey {
     /// Its place among the stored version's dropped keys.
     number: u32,
@@ -54,7 +54,7 @@ pub struct LooseKey {
 }
 
 /// A child's column and its parent's, which are compared by the parent's type and collation.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Joined {
     child: String,
     parent: String,

@@ -15,15 +15,18 @@ use super::change_counters::ChangeCounters;
 use super::keys::TouchedKeys;
 use super::touched::Touched;
 use super::{Inputs, Recorder, Repeatable, SortedChanges, misfit, steps};
+use crate::Lens;
 use crate::plan::TransactionEnd;
 use crate::sql::quote;
 use edits::Anchors;
 pub(super) use edits::Edits;
+use narrowing::Narrowing;
 pub use part::Part;
 pub use route::Route;
-use route::{Leg, Writes};
+use route::Writes;
 use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
+use std::sync::Arc;
 use tidewater_model::changes::Changes;
 use tidewater_sqlite::sharing::{create_tree, drop_tree};
 
@@ -35,7 +38,7 @@ pub type Lender<'a> = dyn Fn(&Part, &mut Work<'_>) -> rusqlite::Result<()> + 'a;
 /// A route in the terms of one `sqlite_schema`.
 pub struct Shortcut {
     anchors: Anchors,
-    /// One for each of the route's legs.
+    /// One for each of the route's legs, with all that is needed of it. None describes the whole schema.
     legs: Vec<SurveyedLeg>,
     /// The tables that may have been written, as they are in the end.
     written: Option<Part>,
@@ -56,13 +59,20 @@ enum TreeChange {
 
 struct SurveyedLeg {
     /// One for each table that loses columns.
-    narrowed: Vec<Part>,
+    narrowed: Vec<(Arc<Narrowing>, Part)>,
+    dropped_counters: Vec<String>,
     trees: Vec<TreeChange>,
     edits: Edits,
     /// The new indexes of tables that may have rows.
     indexes: Vec<(String, Part)>,
-    /// All that the leg's writes can reach.
-    reach: Option<Part>,
+    writes: Option<SurveyedWrites>,
+}
+
+struct SurveyedWrites {
+    writes: Arc<Writes>,
+    /// All that they can reach, and a lens that captures just those tables.
+    reach: Part,
+    lens: Arc<Lens>,
 }
 
 impl Shortcut {
@@ -73,8 +83,11 @@ impl Shortcut {
 
     pub fn bytes(&self) -> usize {
         let of_leg = |leg: &SurveyedLeg| {
-            let parts = leg.indexes.iter().map(|it| &it.1).chain(&leg.reach).chain(&leg.narrowed);
-            leg.edits.bytes() + parts.map(Part::bytes).sum::<usize>()
+            let parts =
+                leg.indexes.iter().map(|it| &it.1).chain(leg.narrowed.iter().map(|it| &it.1));
+            // A lens takes about three times the room of its tables' text.
+            let reach = leg.writes.as_ref().map_or(0, |it| 4 * it.reach.bytes());
+            leg.edits.bytes() + reach + parts.map(Part::bytes).sum::<usize>()
         };
         self.legs.iter().map(of_leg).chain(self.written.iter().map(Part::bytes)).sum()
     }
@@ -88,11 +101,11 @@ impl Shortcut {
         recorder: &mut dyn Recorder,
     ) -> rusqlite::Result<Changes> {
         let mut touched = Touched(TouchedKeys::Memory(Default::default()));
-        for (surveyed, leg) in self.legs.iter().zip(&route.legs) {
-            for (narrowing, part) in leg.losses.columns.iter().zip(&surveyed.narrowed) {
+        for surveyed in &self.legs {
+            for (narrowing, part) in &surveyed.narrowed {
                 lend(part, &mut |connection| narrowing.run(connection))?;
             }
-            for name in &leg.losses.counters {
+            for name in &surveyed.dropped_counters {
                 let forget = "DELETE FROM sqlite_sequence WHERE name = ?";
                 lend(&self.counters, &mut |it| {
                     it.prepare_cached(forget)?.execute([name]).map(drop)
@@ -105,13 +118,13 @@ impl Shortcut {
                 let fill = format!("REINDEX main.{}", quote(name));
                 lend(part, &mut |it| it.prepare_cached(&fill)?.execute([]).map(drop))?;
             }
-            if let Some((part, writes)) = surveyed.reach.as_ref().zip(leg.writes.as_ref()) {
-                lend(part, &mut |it| write(it, (leg, writes), inputs, recorder, &mut touched))?;
+            if let Some(writes) = &surveyed.writes {
+                lend(&writes.reach, &mut |it| write(it, writes, inputs, recorder, &mut touched))?;
             }
         }
         let (mut changes, own) = (SortedChanges::default(), recorder.own_tables());
         if let Some(part) = &self.written {
-            let lens = Some(&*route.end().lens);
+            let lens = Some(&*route.end.lens);
             lend(part, &mut |it| touched.changes(it, lens, &own, &mut |row| changes.add(row)))?;
         }
         Ok(changes.finish())
@@ -135,7 +148,7 @@ impl SurveyedLeg {
 
 fn write(
     connection: &Connection,
-    (leg, writes): (&Leg, &Writes),
+    SurveyedWrites { writes, lens, .. }: &SurveyedWrites,
     inputs: &Inputs,
     recorder: &mut dyn Recorder,
     touched: &mut Touched,
@@ -148,7 +161,7 @@ fn write(
     tidewater_sqlite::seed_rowids(connection, writes.version.0.into());
     for (sql, settings) in &writes.statements {
         connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, settings.foreign_keys)?;
-        recorder.watch(leg.to.lens.clone());
+        recorder.watch(lens.clone());
         steps::run(connection, sql, *settings, &counters)?;
         std::iter::from_fn(|| recorder.take()).try_for_each(|changes| touched.add(&changes))?;
         if settings.ending != TransactionEnd::Open {

@@ -13,12 +13,16 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use tidewater_model::{Error, Timestamp, Version};
 
-/// Each leg keeps a description of the whole schema in memory.
-const MOST_LEGS: usize = 8;
+/// Each leg has a description of the whole schema. A route with more legs works them out again for each survey.
+const MOST_KEPT_LEGS: usize = 8;
 
 pub struct Route {
     pub(super) versions: [Version; 2],
-    pub(super) legs: Vec<Leg>,
+    kept: Option<Vec<Leg>>,
+    pub(super) end: Arc<NamedStorage>,
+    writes: bool,
+    drops_counters: bool,
+    drops_columns: bool,
 }
 
 /// A change of storage, and the writes that follow it.
@@ -28,13 +32,13 @@ pub(super) struct Leg {
     /// The rows of the new b-trees as SQLite words them, in the order in which they are made.
     pub made: Vec<Row>,
     pub losses: Losses,
-    pub writes: Option<Writes>,
+    pub writes: Option<Arc<Writes>>,
 }
 
 /// What a change of storage takes away, by the names that it had.
 #[derive(Default)]
 pub(super) struct Losses {
-    pub columns: Vec<Narrowing>,
+    pub columns: Vec<Arc<Narrowing>>,
     /// Indexes and then tables, in the order in which they are dropped.
     pub objects: Vec<String>,
     pub counters: Vec<String>,
@@ -51,69 +55,94 @@ pub(super) struct Writes {
 impl Route {
     /// The error says why there is none.
     pub fn new(app: &App, from: Version, to: Version) -> rusqlite::Result<Self> {
-        let later = app.path(from, to);
-        let writing = Vec::from_iter(later.clone().filter(|it| app.changes_rows(*it)));
-        require(Version(0) < from && writing.len() < MOST_LEGS, "it is too long")?;
-        let guards_heirs = app.flaws().heirs.iter().any(|it| from < it.0 || !writing.is_empty());
+        let mut later = app.path(from, to);
+        require(Version(0) < from, "the database is new")?;
+        let uses_rows = later.clone().any(|it| app.changes_rows(it));
+        let guards_heirs = app.flaws().heirs.iter().any(|it| from < it.0 || uses_rows);
         require(!guards_heirs && !app.misses_defaults(from, to), "a version is flawed")?;
-        let alters = |it| partings::may_part(app, it);
-        require(!later.clone().any(alters), "it alters a column")?;
+        require(!later.any(|it| partings::may_part(app, it)), "it alters a column")?;
 
-        let published = |version| app.version(version).ok_or_else(|| no_version(version));
-        let named = |version| -> rusqlite::Result<_> {
-            let published = published(version)?;
-            let storage = Plan::storage_of(&published).map_err(unreadable)?;
-            Ok(NamedStorage::new(storage, &published.schema, version))
-        };
-        let (mut legs, mut reached) = (Vec::new(), Arc::new(named(from)?));
-        let mut go_to = |next, writes| -> rusqlite::Result<()> {
-            let from = std::mem::replace(&mut reached, Arc::new(next));
-            let losses = losses(&from, &reached)?;
-            let made = made(&from, &reached, &losses)?;
-            legs.push(Leg { from, to: reached.clone(), made, losses, writes });
-            Ok(())
-        };
-        for version in writing {
-            let running = published(version)?;
-            let plan = Plan::of(&running).map_err(unreadable)?;
-            let secret =
-                plan.secret.ok_or_else(|| misfit("its plan is of an old format".into()))?;
-            let with_steps = plan.stages.iter().filter(|stage| !stage.steps.is_empty());
-            // Random numbers and counts of changes would have to pass from one connection to the next.
-            require(with_steps.count() <= 1, "it has DDL between two writes")?;
-            let dropped = app.dropped_for_migration(&running, &plan).map_err(unreadable)?;
-            for stage in plan.stages {
-                require(stage.merge.is_none() && stage.awaited.is_empty(), "it rebuilds a table")?;
-                let next = NamedStorage::with_keys(stage.storage, &stage.schema, version, &dropped);
-                let statements = stage.steps.iter().map(|step| plain_write(step, &next));
-                let statements = statements.collect::<Result<Vec<_>, _>>()?;
-                let published_at = running.published_at;
-                let writes = Writes { version, published_at, secret, statements };
-                go_to(next, Some(writes).filter(|it| !it.statements.is_empty()))?;
+        let (mut kept, mut end) = (Some(Vec::new()), None);
+        let [mut writes, mut drops_counters, mut drops_columns] = [false; 3];
+        walk(app, [from, to], &mut |leg| {
+            writes |= leg.writes.is_some();
+            drops_counters |= !leg.losses.counters.is_empty();
+            drops_columns |= !leg.losses.columns.is_empty();
+            end = Some(leg.to.clone());
+            kept.take_if(|it| it.len() == MOST_KEPT_LEGS);
+            if let Some(kept) = &mut kept {
+                kept.push(leg);
             }
+            Ok(())
+        })?;
+        let end = end.expect("a route has a leg");
+        Ok(Self { versions: [from, to], kept, end, writes, drops_counters, drops_columns })
+    }
+
+    pub(super) fn for_each_leg(
+        &self,
+        app: &App,
+        mut visit: impl FnMut(&Leg) -> rusqlite::Result<()>,
+    ) -> rusqlite::Result<()> {
+        match &self.kept {
+            Some(legs) => legs.iter().try_for_each(visit),
+            None => walk(app, self.versions, &mut |leg| visit(&leg)),
         }
-        go_to(named(to)?, None)?;
-        Ok(Self { versions: [from, to], legs })
     }
 
     /// Whether it runs statements of a migration.
     pub fn writes(&self) -> bool {
-        self.legs.iter().any(|leg| leg.writes.is_some())
+        self.writes
     }
 
     /// Whether `sqlite_sequence` may change.
     pub fn counts(&self) -> bool {
-        self.writes() || self.legs.iter().any(|leg| !leg.losses.counters.is_empty())
+        self.writes || self.drops_counters
     }
 
     /// Whether a table loses columns, and so keeps root pages that the long way would change.
     pub fn drops_columns(&self) -> bool {
-        self.legs.iter().any(|leg| !leg.losses.columns.is_empty())
+        self.drops_columns
     }
+}
 
-    pub(super) fn end(&self) -> &NamedStorage {
-        &self.legs.last().expect("a route has a leg").to
+/// Works out each leg in turn.
+fn walk(
+    app: &App,
+    [from, to]: [Version; 2],
+    visit: &mut dyn FnMut(Leg) -> rusqlite::Result<()>,
+) -> rusqlite::Result<()> {
+    let published = |version| app.version(version).ok_or_else(|| no_version(version));
+    let named = |version| -> rusqlite::Result<_> {
+        let published = published(version)?;
+        let storage = Plan::storage_of(&published).map_err(unreadable)?;
+        Ok(NamedStorage::new(storage, &published.schema, version))
+    };
+    let mut reached = Arc::new(named(from)?);
+    let mut go_to = |next, writes| -> rusqlite::Result<()> {
+        let from = std::mem::replace(&mut reached, Arc::new(next));
+        let losses = losses(&from, &reached)?;
+        let made = made(&from, &reached, &losses)?;
+        visit(Leg { from, to: reached.clone(), made, losses, writes })
+    };
+    for version in app.path(from, to).filter(|it| app.changes_rows(*it)) {
+        let running = published(version)?;
+        let plan = Plan::of(&running).map_err(unreadable)?;
+        let secret = plan.secret.ok_or_else(|| misfit("its plan is of an old format".into()))?;
+        let with_steps = plan.stages.iter().filter(|stage| !stage.steps.is_empty());
+        // Random numbers and counts of changes would have to pass from one connection to the next.
+        require(with_steps.count() <= 1, "it has DDL between two writes")?;
+        let dropped = app.dropped_for_migration(&running, &plan).map_err(unreadable)?;
+        for stage in plan.stages {
+            require(stage.merge.is_none() && stage.awaited.is_empty(), "it rebuilds a table")?;
+            let next = NamedStorage::with_keys(stage.storage, &stage.schema, version, &dropped);
+            let statements = stage.steps.iter().map(|step| plain_write(step, &next));
+            let statements = statements.collect::<Result<Vec<_>, _>>()?;
+            let writes = Writes { version, published_at: running.published_at, secret, statements };
+            go_to(next, (!writes.statements.is_empty()).then(|| writes.into()))?;
+        }
     }
+    go_to(named(to)?, None)
 }
 
 fn unreadable(error: Error) -> rusqlite::Error {
@@ -140,7 +169,7 @@ fn losses(from: &NamedStorage, to: &NamedStorage) -> rusqlite::Result<Losses> {
     for old in &from.storage.tables {
         match to.storage.table(old.id) {
             Some(new) if same_tree(old, new) => {}
-            Some(new) => losses.columns.push(Narrowing::new(from, old, new)?),
+            Some(new) => losses.columns.push(Narrowing::new(from, old, new)?.into()),
             None => {
                 require(
                     to.lens.tables().all(|it| it.id != old.id),

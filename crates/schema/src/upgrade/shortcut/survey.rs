@@ -3,7 +3,7 @@
 use super::super::{own_names, reshape};
 use super::edits::{Anchors, Edits};
 use super::route::Leg;
-use super::{Part, Route, Shortcut, SurveyedLeg, TreeChange, require};
+use super::{Part, Route, Shortcut, SurveyedLeg, SurveyedWrites, TreeChange, require};
 use crate::text::{self, Row};
 use crate::{App, COUNTERS};
 use rusqlite::Connection;
@@ -20,7 +20,6 @@ impl Shortcut {
         wanted: fn(&str) -> bool,
     ) -> rusqlite::Result<(Self, Part)> {
         let first = text::read(connection)?;
-        own_names::check(&first, app, &route.legs[0].from.lens, route.versions)?;
         let page_bytes = connection.pragma_query_value(None, "page_size", |row| row.get(0))?;
         let (mut rows, mut legs, mut written) = (Cow::from(&first), Vec::new(), HashSet::new());
         let roots = |rows: &[Row]| {
@@ -28,17 +27,21 @@ impl Shortcut {
             HashMap::<_, _>::from_iter(tables.map(|it| (it.name.clone(), it.root_page)))
         };
         let first_roots = roots(&first);
-        for leg in &route.legs {
+        route.for_each_leg(app, |leg| {
+            if legs.is_empty() {
+                own_names::check(&first, app, &leg.from.lens, route.versions)?;
+            }
             let surveyed = survey(leg, &mut rows, page_bytes)?;
             // One part serves for those before and after.
             let stays = |(name, root)| first_roots.get(name).is_none_or(|it| it == root);
             require(roots(&rows).iter().all(stays), "a wanted table moves")?;
-            for name in surveyed.reach.iter().flat_map(Part::tables) {
-                let of_app = leg.to.lens.table(name).map(|it| route.end().names.table(it.id));
+            for name in surveyed.writes.iter().flat_map(|it| it.reach.tables()) {
+                let of_app = leg.to.lens.table(name).map(|it| route.end.names.table(it.id));
                 written.insert(of_app.unwrap_or_else(|| name.to_owned()));
             }
             legs.push(surveyed);
-        }
+            Ok(())
+        })?;
         let written = route.writes().then(|| Part::of_tables(&rows, |it| written.contains(it)));
         let part = Part::of_tables(&first, wanted);
         let counters = Part::of_tables(&first, |it| it == COUNTERS);
@@ -51,7 +54,7 @@ impl Shortcut {
 fn survey(leg: &Leg, rows: &mut Cow<[Row]>, page_bytes: u32) -> rusqlite::Result<SurveyedLeg> {
     let Leg { from, to, .. } = leg;
     let (mut trees, mut edits) = (Vec::new(), Edits::default());
-    let narrowed = leg.losses.columns.iter().map(|it| it.part(rows)).collect();
+    let narrowed = leg.losses.columns.iter().map(|it| (it.clone(), it.part(rows))).collect();
     if !reshape::is_same(from, to) {
         let counts = |it: &crate::storage::StoredTable| !it.counters.is_empty();
         let has_counters = rows.iter().any(|row| row.name == COUNTERS);
@@ -92,16 +95,19 @@ fn survey(leg: &Leg, rows: &mut Cow<[Row]>, page_bytes: u32) -> rusqlite::Result
         leg.made.iter().filter(|row| !is_empty(&row.table_name)).map(|index| {
             (index.name.clone(), Part::of_tables(rows, |name| name == index.table_name))
         });
-    let reach = leg
-        .writes
-        .as_ref()
-        .map(|writes| Part::reached_by(writes.statements.iter().map(|it| &*it.0), rows, &to.lens));
+    let writes = leg.writes.clone().map(|writes| -> rusqlite::Result<_> {
+        let reach = Part::reached_by(writes.statements.iter().map(|it| &*it.0), rows, &to.lens)?;
+        let lens = to.lens.capturing(reach.tables()).into();
+        Ok(SurveyedWrites { writes, reach, lens })
+    });
+    let (indexes, dropped_counters) = (indexes.collect(), leg.losses.counters.clone());
     Ok(SurveyedLeg {
         narrowed,
+        dropped_counters,
         trees,
         edits,
-        indexes: indexes.collect(),
-        reach: reach.transpose()?,
+        indexes,
+        writes: writes.transpose()?,
     })
 }
 
