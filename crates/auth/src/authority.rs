@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidewater_model::config::ClusterConfig;
@@ -56,6 +56,20 @@ struct Keyring {
     signer: TokenKey,
     /// Keyed by hash, so that neither memory nor the time of a lookup gives a token away.
     verified: Cache<blake3::Hash, Grant>,
+}
+
+/// What is known of one token, for a connection that keeps it.
+#[derive(Default)]
+pub struct Recalled {
+    /// The grant, and the [`Authority::withdrawals`] before it was last found to be good.
+    last: Option<(Grant, u64)>,
+}
+
+impl Recalled {
+    /// Whether the token has been found to be good.
+    pub fn is_known(&self) -> bool {
+        self.last.is_some()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -173,14 +187,16 @@ impl Authority {
 
     /// Refuses these tokens from now on. Says whether that is news.
     pub fn revoke(&self, revocation: Revocation) -> bool {
-        let is_news = self.0.revoked.write().add(revocation);
-        self.0.withdrawals.fetch_add(is_news.into(), Relaxed);
+        // The count rises under the lock, or a second caller could return before the first had raised it.
+        let mut revoked = self.0.revoked.write();
+        let is_news = revoked.add(revocation);
+        self.0.withdrawals.fetch_add(is_news.into(), SeqCst);
         is_news
     }
 
     /// It rises whenever a token may have been revoked, or have lost its key.
     pub fn withdrawals(&self) -> u64 {
-        self.0.withdrawals.load(Relaxed)
+        self.0.withdrawals.load(SeqCst)
     }
 
     /// The latest revocation of a database's tokens that this node knows of, or zero. A new token names
@@ -261,8 +277,40 @@ impl Authority {
     /// Says who bears `token`, or refuses with `UNAUTHORIZED`. On a cluster that needs no tokens,
     /// everyone is an admin.
     pub fn verify(&self, token: Option<&str>) -> Result<Grant> {
+        let grant = self.grant_of(token, |token, hash| self.check_signature(token, hash).map(Some));
+        self.check_standing(grant?.expect("its signature has been checked"))
+    }
+
+    /// As [`Authority::verify`], for a caller that can't wait for a signature to be checked or for the keys
+    /// to be read. It gives `None` if the token would need that. `recalled` must be kept with this token alone.
+    pub fn recall<'a>(
+        &self,
+        token: Option<&str>,
+        recalled: &'a mut Recalled,
+    ) -> Result<Option<&'a Grant>> {
+        let withdrawals = self.withdrawals();
+        match &recalled.last {
+            Some((grant, checked)) if *checked == withdrawals => {
+                check_expiry(grant)?;
+                self.check_has_revocations_if_needed()?;
+            }
+            _ => {
+                recalled.last = None;
+                let Some(grant) = self.grant_of(token, |_, _| Ok(None))? else { return Ok(None) };
+                recalled.last = Some((self.check_standing(grant)?, withdrawals));
+            }
+        }
+        Ok(recalled.last.as_ref().map(|(grant, _)| grant))
+    }
+
+    /// The token's remembered grant, or else whatever `read` makes of it.
+    fn grant_of(
+        &self,
+        token: Option<&str>,
+        read: impl FnOnce(&str, blake3::Hash) -> Result<Option<Grant>>,
+    ) -> Result<Option<Grant>> {
         if !self.0.needs_tokens {
-            return Ok(Grant::UNCHECKED);
+            return Ok(Some(Grant::UNCHECKED));
         }
         let token = token.filter(|token| !token.is_empty());
         let token = token.ok_or_else(|| refused("this request has no token"))?;
@@ -271,14 +319,19 @@ impl Authority {
         }
         let hash = blake3::hash(token.as_bytes());
         let remembered = self.0.keyring.read().verified.get(&hash);
-        let grant = remembered.map_or_else(|| self.check_signature(token, hash), Ok)?;
-        match grant.expires_at {
-            Some(end) if end <= Timestamp::now() => {
-                Err(refused(&format!("this token expired at {end}")))
-            }
-            _ if self.0.revoked.read().voids(&grant) => Err(refused("this token was revoked")),
-            _ => self.check_has_revocations().map(|()| grant),
+        remembered.map_or_else(|| read(token, hash), |grant| Ok(Some(grant)))
+    }
+
+    fn check_standing(&self, grant: Grant) -> Result<Grant> {
+        check_expiry(&grant)?;
+        if self.0.needs_tokens && self.0.revoked.read().voids(&grant) {
+            return Err(refused("this token was revoked"));
         }
+        self.check_has_revocations_if_needed().map(|()| grant)
+    }
+
+    fn check_has_revocations_if_needed(&self) -> Result<()> {
+        if self.0.needs_tokens { self.check_has_revocations() } else { Ok(()) }
     }
 
     fn check_signature(&self, token: &str, hash: blake3::Hash) -> Result<Grant> {
@@ -312,7 +365,7 @@ impl Authority {
         let signer = keys.last().unwrap_or(&current.signer).clone();
         let fresh = Keyring::new(keys, signer);
         *self.0.keyring.write() = fresh.clone();
-        self.0.withdrawals.fetch_add(1, Relaxed);
+        self.0.withdrawals.fetch_add(1, SeqCst);
         fresh
     }
 }
@@ -340,6 +393,13 @@ impl From<Claims> for Grant {
             follows,
             expires_at: exp.map(time_of),
         }
+    }
+}
+
+fn check_expiry(grant: &Grant) -> Result<()> {
+    match grant.expires_at.filter(|end| *end <= Timestamp::now()) {
+        Some(end) => Err(refused(&format!("this token expired at {end}"))),
+        None => Ok(()),
     }
 }
 

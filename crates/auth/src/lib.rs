@@ -11,7 +11,7 @@ mod life;
 mod proof;
 mod revoked;
 
-pub use authority::Authority;
+pub use authority::{Authority, Recalled};
 pub use grant::{Grant, MayBeRevoked, Scope};
 pub use id::TokenId;
 pub use keys::{baton_key, generate_keys, retire_old_keys, rotate_keys};

@@ -9,14 +9,12 @@ use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use tidewater_model::config::Role;
-use tidewater_model::home::{NodeCall, NodeStatus};
+use tidewater_model::home::{GroupCall, LocalGroups, NodeCall, NodeStatus};
 use tidewater_model::{GroupId, NodeId, Result};
 use tidewater_net::{Net, Service};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until};
 
-/// A node that has said nothing for this long, on top of the round trip, is taken to be cut off.
-const SILENCE: Duration = Duration::from_millis(300);
 const ANSWER_TIME: Duration = Duration::from_secs(1);
 /// Between searches during an election. A handover takes only a few milliseconds, so the gap grows from the least.
 const LEAST_SEARCH_GAP: Duration = Duration::from_millis(1);
@@ -71,6 +69,23 @@ impl Group {
 
     pub fn leader(&self) -> Option<NodeId> {
         self.belief.lock().leader
+    }
+
+    /// The node to send a call to, unless none is in sight. It also gives the call its witness.
+    pub fn choose_leader(
+        &self,
+        net: &Net,
+        local: &LocalGroups,
+        call: &mut GroupCall,
+        is_retry: bool,
+    ) -> Option<NodeId> {
+        let view = local.get(self.id);
+        if let GroupCall::Sql { witness, .. } = call {
+            *witness = view.map(|view| view.term);
+        }
+        // A member knows best who leads, until that proves wrong.
+        let known = view.filter(|_| !is_retry).and_then(|view| view.leader);
+        known.or_else(|| self.leader()).filter(|node| *node == net.me() || !net.is_silent(*node))
     }
 
     /// An older belief doesn't count: a member that asks its own replica never updates that.
@@ -178,12 +193,6 @@ enum Seen {
     Leader,
 }
 
-pub(crate) fn is_silent(net: &Net, node: NodeId) -> bool {
-    // The first test spares the hot path a look through the configuration.
-    let silence = net.silence(node);
-    silence > SILENCE && silence > SILENCE + net.round_trip(node)
-}
-
 /// Asks all `nodes` at once, until `enough` says so or all that are left have fallen silent.
 pub(crate) async fn canvass(
     net: &Net,
@@ -206,7 +215,7 @@ pub(crate) async fn canvass(
                 }
             }
             () = sleep(SEARCH_GAP) => {
-                if nodes.iter().all(|node| is_silent(net, *node)) {
+                if nodes.iter().all(|node| net.is_silent(*node)) {
                     return;
                 }
             }

@@ -6,14 +6,17 @@
 //! The exception is a write with a key, which can't land once a repeat of it has.
 
 use crate::Router;
-use crate::group::{Group, is_silent};
+use crate::first_try::{Tried, TriedReply};
+use crate::group::Group;
 use crate::repeatable::{has_own_key, is_repeatable, may_write};
+use futures::FutureExt;
+use parking_lot::Mutex;
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refusal};
 use tidewater_model::{Code, Epoch, Error, NodeId, limits};
 use tidewater_net::{CallError, LEASE_HAS_ENDED, Net, Service};
 use tokio::sync::SemaphorePermit;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// How often a call that is still out checks on its leader.
 const WATCH_GAP: Duration = Duration::from_millis(100);
@@ -64,6 +67,9 @@ pub(crate) struct Attempts<'a> {
     retries: u32,
     /// How long its attempts so far have taken.
     ran_for: Duration,
+    /// An attempt that was made before the router had the call. Nothing is reported until it is settled.
+    /// The lock is never taken, and only lets the rest be borrowed across threads.
+    first: Mutex<Option<Box<Tried>>>,
 }
 
 pub(crate) enum Outcome {
@@ -89,12 +95,17 @@ impl<'a> Attempts<'a> {
             extended: false,
             retries: 0,
             ran_for: Duration::ZERO,
+            first: Mutex::default(),
         }
     }
 
     /// For a caller that calls [`Attempts::outwait_earlier`], unless its reply shows the key to be stored.
-    pub fn in_a_hurry(router: &'a Router, timeouts: Timeouts) -> Self {
-        Self { may_hurry: true, ..Self::new(router, timeouts) }
+    pub fn in_a_hurry(router: &'a Router, timeouts: Timeouts, tried: Option<Box<Tried>>) -> Self {
+        Self { may_hurry: true, first: tried.into(), ..Self::new(router, timeouts) }
+    }
+
+    pub fn are_settled(&mut self) -> bool {
+        self.first.get_mut().is_none()
     }
 
     pub fn has_hurried(&self) -> bool {
@@ -108,18 +119,19 @@ impl<'a> Attempts<'a> {
     }
 
     pub async fn deliver(&mut self, group: &Group, call: &mut GroupCall) -> Result<Outcome, Error> {
-        let (mut leaderless_since, mut first, mut has_looped) = (None, true, false);
+        let (mut leaderless_since, mut has_looped) = (None, false);
+        if let Some(tried) = self.first.get_mut().take() {
+            if let Some(outcome) = Box::pin(self.take_over(*tried, group, call)).await? {
+                return Ok(outcome);
+            }
+            has_looped = true;
+        }
         loop {
             let is_retry = std::mem::replace(&mut has_looped, true);
-            // A member knows best who leads, until that proves wrong.
-            let view = self.local.get(group.id);
-            let known = view.filter(|_| std::mem::take(&mut first)).and_then(|view| view.leader);
-            if let GroupCall::Sql { witness, request, .. } = call {
+            if let GroupCall::Sql { request, .. } = call {
                 request.ran_for_ms = self.ran_for.as_millis() as u64;
-                *witness = view.map(|view| view.term);
             }
-            let leader = known.or_else(|| group.leader());
-            let Some(leader) = leader.filter(|node| !is_silent(self.net, *node)) else {
+            let Some(leader) = group.choose_leader(self.net, self.local, call, is_retry) else {
                 self.check_deadline(group)?;
                 let since = *leaderless_since.get_or_insert_with(Instant::now);
                 let in_sight = Box::pin(group.search(self.net, may_write(call))).await;
@@ -130,39 +142,69 @@ impl<'a> Attempts<'a> {
             };
             let turn = if is_retry { Some(Box::pin(group.turn_to_retry()).await) } else { None };
             let began = Instant::now();
-            let outcome = self.attempt(group, leader, call, turn).await;
-            if !matches!(outcome, Ok(Ok(_))) {
-                self.ran_for += began.elapsed();
+            let reply = self.attempt(group, leader, call, turn).await;
+            if let Some(outcome) = self.settle(group, leader, call, reply, began).await? {
+                return Ok(outcome);
             }
-            match outcome {
-                Ok(Ok(reply)) => return Ok(Outcome::Replied(reply, leader)),
-                Ok(Err(Refusal::NotLeader { leader: other, members })) => {
-                    group.hint(&members);
-                    group.correct(leader, other);
-                    if began.elapsed() > LEADERLESS {
-                        self.extend();
-                    }
-                }
-                Ok(Err(Refusal::Failed(error))) if error.code == Code::NotHome => {}
-                Ok(Err(Refusal::Failed(error))) if error.code == Code::OutcomeUnknown => {
-                    // A home that can't say more, as of a key whose reply is lost, says it again.
-                    let told = Box::new((leader, error.clone()));
-                    if may_write(call) && self.last_doubt.replace(told.clone()) == Some(told) {
-                        return Err(error);
-                    }
-                    self.doubt(call, error)?;
-                }
-                Ok(Err(Refusal::Failed(error))) => return Err(error),
-                Ok(Err(Refusal::Moved { to, epoch })) => return Ok(Outcome::Moved(to, epoch)),
-                Err(error) => {
-                    group.correct(leader, None);
-                    if error == CallError::Unknown {
-                        Box::pin(self.after_losing_leader(call)).await?;
-                    }
-                }
-            }
-            self.pause(group).await?;
         }
+    }
+
+    async fn take_over(
+        &mut self,
+        Tried { aim, began, reply }: Tried,
+        group: &Group,
+        call: &GroupCall,
+    ) -> Result<Option<Outcome>, Error> {
+        let began = Instant::from_std(began);
+        self.deadline = began + self.timeouts.find;
+        let reply = tokio::select! {
+            biased;
+            reply = reply => reply,
+            () = self.until_given_up(group, aim.leader, call, began) => Err(CallError::Unknown),
+        };
+        self.settle(group, aim.leader, call, reply, began).await
+    }
+
+    /// Takes in how an attempt ended. With `None`, it is time for the next.
+    async fn settle(
+        &mut self,
+        group: &Group,
+        leader: NodeId,
+        call: &GroupCall,
+        reply: TriedReply,
+        began: Instant,
+    ) -> Result<Option<Outcome>, Error> {
+        if !matches!(reply, Ok(Ok(_))) {
+            self.ran_for += began.elapsed();
+        }
+        match reply {
+            Ok(Ok(reply)) => return Ok(Some(Outcome::Replied(reply, leader))),
+            Ok(Err(Refusal::NotLeader { leader: other, members })) => {
+                group.hint(&members);
+                group.correct(leader, other);
+                if began.elapsed() > LEADERLESS {
+                    self.extend();
+                }
+            }
+            Ok(Err(Refusal::Failed(error))) if error.code == Code::NotHome => {}
+            Ok(Err(Refusal::Failed(error))) if error.code == Code::OutcomeUnknown => {
+                // A home that can't say more, as of a key whose reply is lost, says it again.
+                let told = Box::new((leader, error.clone()));
+                if may_write(call) && self.last_doubt.replace(told.clone()) == Some(told) {
+                    return Err(error);
+                }
+                self.doubt(call, error)?;
+            }
+            Ok(Err(Refusal::Failed(error))) => return Err(error),
+            Ok(Err(Refusal::Moved { to, epoch })) => return Ok(Some(Outcome::Moved(to, epoch))),
+            Err(error) => {
+                group.correct(leader, None);
+                if error == CallError::Unknown {
+                    Box::pin(self.after_losing_leader(call)).await?;
+                }
+            }
+        }
+        self.pause(group).await.map(|()| None)
     }
 
     /// However long one leader worked, the next gets its chance.
@@ -190,40 +232,43 @@ impl<'a> Attempts<'a> {
         Ok(())
     }
 
-    /// Gives up on a silent leader as soon as another has taken its place.
     async fn attempt(
         &self,
         group: &Group,
         leader: NodeId,
         call: &GroupCall,
         turn: Option<SemaphorePermit<'_>>,
-    ) -> Result<Result<GroupReply, Refusal>, CallError> {
+    ) -> TriedReply {
         let (message, mut sent) = ((group.id, call), false);
-        // Nearly every call ends before the first look, and so costs one timer.
         let watch = async {
             if let Some(_turn) = turn {
                 sleep(RETRY_HOLD).await;
             }
-            sleep(WATCH_GAP).await;
-            let left = self.timeouts.answer.saturating_sub(WATCH_GAP);
-            Box::pin(timeout(left, self.until_replaced(group, leader, call))).await
+            self.until_given_up(group, leader, call, Instant::now()).await
         };
         tokio::select! {
             biased;
             reply = self.net.exchange(leader, Service::Group, &message, &mut sent) => reply,
-            _ = watch => Err(if sent { CallError::Unknown } else { CallError::NotSent }),
+            () = watch => Err(if sent { CallError::Unknown } else { CallError::NotSent }),
         }
     }
 
-    async fn until_replaced(&self, group: &Group, leader: NodeId, call: &GroupCall) {
+    /// Gives up on a silent leader as soon as another has taken its place.
+    async fn until_given_up(&self, group: &Group, leader: NodeId, call: &GroupCall, sent: Instant) {
+        // Nearly every call ends before the first look, and so costs one timer.
+        sleep_until(sent + WATCH_GAP).await;
+        let replaced = self.until_replaced(group, leader, call, sent).boxed();
+        let _ = Box::pin(timeout_at(sent + self.timeouts.answer, replaced)).await;
+    }
+
+    async fn until_replaced(&self, group: &Group, leader: NodeId, call: &GroupCall, sent: Instant) {
         // Thousands of calls that kept looking would leave an overloaded node no time to answer them.
         if leader == self.net.me() {
             return std::future::pending().await;
         }
-        let sent = Instant::now() - WATCH_GAP;
         loop {
             let noticed = Instant::now();
-            while is_silent(self.net, leader) {
+            while self.net.is_silent(leader) {
                 let overdue = noticed.elapsed() > self.timeouts.find;
                 if overdue || group.has_replaced(leader, sent) {
                     return;

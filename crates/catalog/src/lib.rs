@@ -4,6 +4,7 @@
 //! lives it is only a hint: the [`Router`] believes the groups' own logs over it.
 
 pub mod batch;
+mod first_try;
 mod group;
 mod lakes;
 mod leader;
@@ -15,6 +16,7 @@ mod sql;
 pub mod tables;
 mod tokens;
 
+pub use first_try::{Aim, Tried, TriedReply};
 pub use lakes::no_lake_node;
 pub use leader::Timeouts;
 pub use names::{Incarnation, LAST_HOLDER_FIRST, no_such_database};

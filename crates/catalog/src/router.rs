@@ -6,6 +6,7 @@
 //! is a reply about the name.
 
 use crate::batch::{Batcher, batcher};
+use crate::first_try::Tried;
 use crate::group::Group;
 use crate::leader::{Attempts, Outcome, Timeouts};
 use crate::names::no_such_database;
@@ -58,6 +59,13 @@ impl Home {
     pub(crate) fn is_written_off(&self) -> bool {
         self.group.is_written_off.load(Relaxed)
     }
+
+    /// Makes a call be for this database.
+    pub(crate) fn address(&self, call: &mut GroupCall) {
+        if let GroupCall::Sql { db, .. } | GroupCall::Follow(Follow::Stand { db, .. }) = call {
+            *db = self.db;
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +81,13 @@ pub struct Routed {
     pub db: DbId,
     /// The node that ran the request.
     pub leader: NodeId,
+}
+
+impl Routed {
+    pub(crate) fn new(reply: GroupReply, db: DbId, leader: NodeId) -> Self {
+        let GroupReply::Sql(reply) = reply else { unreachable!("SQL is answered with SQL") };
+        Self { reply, db, leader }
+    }
 }
 
 /// Why a home gave no reply.
@@ -115,23 +130,27 @@ impl Router {
         forward: Forward,
     ) -> Result<Routed> {
         let mut call = GroupCall::Sql { db: DbId(0), request, witness: None };
-        self.call_name(name, expect, &mut call, forward).await
+        self.call_name(name, expect, &mut call, forward, None).await
     }
 
-    /// As [`Router::sql`], for a caller that keeps its request. The call's id is filled in.
+    /// As [`Router::sql`], for a caller that keeps its request, and may have `tried` it once. The
+    /// call's id is filled in.
     pub async fn call_name(
         &self,
         name: &str,
         expect: Option<DbId>,
         call: &mut GroupCall,
         forward: Forward,
+        tried: Option<Box<Tried>>,
     ) -> Result<Routed> {
-        let mut home = self.home_of(name, expect).await?;
-        let GroupCall::Sql { db, .. } = call else { unreachable!("only SQL goes by name") };
-        *db = home.db;
+        let mut home = match &tried {
+            Some(tried) => tried.aim.home.clone(),
+            None => self.home_of(name, expect).await?,
+        };
+        home.address(call);
         let (reply, leader) = match forward {
             Forward::Allowed => {
-                let mut attempts = Attempts::in_a_hurry(self, Timeouts::SQL);
+                let mut attempts = Attempts::in_a_hurry(self, Timeouts::SQL, tried);
                 loop {
                     let replied =
                         self.follow_name(&mut attempts, name, expect, &mut home, call).await;
@@ -145,16 +164,21 @@ impl Router {
                     replied.map_err(|error| attempts.fail(error))?;
                 }
             }
-            Forward::Never => Box::pin(self.call_here(name, expect, &mut home, call)).await?,
+            Forward::Never => {
+                Box::pin(self.call_here(name, expect, &mut home, call, tried)).await?
+            }
         };
-        let GroupReply::Sql(reply) = reply else { unreachable!("SQL is answered with SQL") };
-        Ok(Routed { reply, db: home.db, leader })
+        Ok(Routed::new(reply, home.db, leader))
+    }
+
+    pub(crate) fn cached_home(&self, name: &str, expect: Option<DbId>) -> Option<Home> {
+        self.0.names.get(name).filter(|home| expect.is_none_or(|db| db == home.db))
     }
 
     async fn home_of(&self, name: &str, expect: Option<DbId>) -> Result<Home> {
-        match self.0.names.get(name) {
-            Some(home) if expect.is_none_or(|db| db == home.db) => Ok(home),
-            _ => Box::pin(self.find_expected(name, expect)).await,
+        match self.cached_home(name, expect) {
+            Some(home) => Ok(home),
+            None => Box::pin(self.find_expected(name, expect)).await,
         }
     }
 
@@ -225,9 +249,10 @@ impl Router {
     ) -> Result<(GroupReply, NodeId), Miss> {
         let (mut newest, mut advanced) = (Epoch::default(), None);
         loop {
-            if home.is_written_off() {
+            let is_settled = attempts.are_settled();
+            if is_settled && home.is_written_off() {
                 return Err(Miss::Lost);
-            } else if self.reads_erased(call) {
+            } else if is_settled && self.reads_erased(call) {
                 return Err(Miss::Failed(absent()));
             }
             match attempts.deliver(&home.group, call).await.map_err(Miss::Failed)? {
@@ -254,6 +279,7 @@ impl Router {
         expect: Option<DbId>,
         home: &mut Home,
         call: &mut GroupCall,
+        mut tried: Option<Box<Tried>>,
     ) -> Result<(GroupReply, NodeId)> {
         let (net, mut fresh) = (self.net(), false);
         let not_home = || {
@@ -264,14 +290,15 @@ impl Router {
             ))
         };
         loop {
-            if home.is_written_off() {
+            if tried.is_none() && home.is_written_off() {
                 self.forget(name);
                 return Err(not_home());
             }
             let message = (home.group(), &*call);
-            let reply = match self.reads_erased(call) {
-                true => Ok(Err(Refusal::Failed(absent()))),
-                false => net.call(net.me(), Service::Group, &message, Timeouts::SQL.answer).await,
+            let reply = match tried.take() {
+                Some(tried) => tried.reply.await,
+                None if self.reads_erased(call) => Ok(Err(Refusal::Failed(absent()))),
+                None => net.call(net.me(), Service::Group, &message, Timeouts::SQL.answer).await,
             };
             let (found, error) = match reply {
                 Ok(Ok(reply)) => return Ok((reply, net.me())),
@@ -297,7 +324,7 @@ impl Router {
     }
 
     /// Its home may have missed the delete, or have been put back from before it.
-    fn reads_erased(&self, call: &GroupCall) -> bool {
+    pub(crate) fn reads_erased(&self, call: &GroupCall) -> bool {
         match call {
             GroupCall::Sql { db, .. }
             | GroupCall::TryRepair(db, _)
@@ -397,9 +424,7 @@ fn redirect(
     call: &mut GroupCall,
 ) -> Result<()> {
     crate::names::check_expected(name, expect, &found)?;
-    if let GroupCall::Sql { db, .. } | GroupCall::Follow(Follow::Stand { db, .. }) = call {
-        *db = found.db;
-    }
+    found.address(call);
     *home = found;
     Ok(())
 }

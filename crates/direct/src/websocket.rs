@@ -15,7 +15,6 @@ const CONTROL_BYTES: usize = 125;
 pub const NORMAL: u16 = 1000;
 pub const GOING_AWAY: u16 = 1001;
 pub const PROTOCOL_ERROR: u16 = 1002;
-pub const INTERNAL_ERROR: u16 = 1011;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Message<Bytes> {
@@ -42,9 +41,9 @@ impl Reader {
         Self { is_from_client: false, fragments: None }
     }
 
-    /// Whether some fragments of a message have been taken, and its last has not.
-    pub fn is_inside_message(&self) -> bool {
-        self.fragments.is_some()
+    /// The size of the fragments that it has taken, of a message whose last has not come.
+    pub fn held_bytes(&self) -> usize {
+        self.fragments.as_ref().map_or(0, BytesMut::len)
     }
 
     /// Takes the next message off `input`, if all of it is there. One that would be too large is
@@ -94,7 +93,7 @@ impl Reader {
 
     fn check(&self, header: &FrameHeader, length: u64) -> Result<()> {
         let most = if self.is_from_client { CLIENT_MESSAGE_BYTES } else { EDGE_MESSAGE_BYTES };
-        let room = most - self.fragments.as_ref().map_or(0, BytesMut::len);
+        let room = most - self.held_bytes();
         Err(Violation(match header.opcode {
             _ if header.rsv1 || header.rsv2 || header.rsv3 => "no WebSocket extension is in use",
             _ if header.mask.is_some() != self.is_from_client => {

@@ -3,8 +3,9 @@
 use crate::access::WithoutLease;
 use crate::admission::{Admission, NO_DATABASE};
 use crate::audit::{Audit, Audited};
-use crate::body::{RequestBody, STALL_TIME};
-use crate::database::{Databases, Posted, Reply};
+use crate::body::RequestBody;
+use crate::database::{Begun, Databases, Posted, Reply, Whole};
+use crate::front::Entrance;
 use crate::headers::Headers;
 use crate::proxy::Proxy;
 use crate::seats::Seat;
@@ -17,7 +18,8 @@ use futures::{StreamExt, stream};
 use hyper::{Method, Request};
 use std::io;
 use std::sync::Arc;
-use tidewater_auth::{Authority, MayBeRevoked};
+use std::time::{Duration, Instant};
+use tidewater_auth::{Authority, MayBeRevoked, Recalled};
 use tidewater_catalog::Router;
 use tidewater_model::config::Role;
 use tidewater_model::limits::REQUEST_BYTES;
@@ -25,15 +27,18 @@ use tidewater_model::{Code, Result, Timestamp};
 use tidewater_net::Net;
 use tokio::sync::oneshot;
 use tower::ServiceExt;
-use tower_http::timeout::TimeoutBody;
 
 pub struct Door {
     is_dev: bool,
-    lease: std::time::Duration,
+    lease: Duration,
+    /// How long a connection may wait for its next request.
+    pub idle_time: Duration,
+    /// The way to this node's loop, if it is an edge.
+    pub entrance: Option<Entrance>,
     authority: Authority,
     audit: Audit,
     admission: Arc<Admission>,
-    databases: Arc<Databases>,
+    pub databases: Arc<Databases>,
     /// Lake nodes have the lake's routes themselves.
     proxy: Option<Proxy>,
     routes: axum::Router,
@@ -46,15 +51,17 @@ impl Door {
         authority: Authority,
         audit: Audit,
         routes: axum::Router,
-        pace: Arc<tidewater_threads::Pace>,
+        entrance: Option<Entrance>,
     ) -> io::Result<Self> {
-        let admission = Arc::new(Admission::new(pace));
+        let admission = Admission::new();
         let top = Top::start(net.clone());
         let routes = routes.merge(top.routes());
         let is_edge = net.my_config().role == Role::Edge;
         Ok(Self {
             is_dev: net.config().dev.is_some(),
             lease: net.config().lease,
+            idle_time: Duration::from_secs(net.config().client_idle_seconds.get().into()),
+            entrance,
             databases: Arc::new(Databases::new(
                 router,
                 authority.clone(),
@@ -72,7 +79,8 @@ impl Door {
 
     pub async fn answer(&self, request: Request<RequestBody>, seat: Arc<Seat>) -> Response {
         let is_for_database = request.uri().path().trim_start_matches('/').starts_with("db/");
-        let is_cross_origin = is_for_database
+        let is_direct = request.uri().path() == tidewater_direct::PATH;
+        let is_cross_origin = (is_for_database || is_direct)
             && self.authority.needs_tokens()
             && origin::is_from_page(request.headers());
         if self.is_dev {
@@ -81,6 +89,10 @@ impl Door {
             if let Err(error) = origin::check_local(&headers) {
                 return respond::error(&error);
             }
+        }
+        if is_direct {
+            let upgraded = crate::front::upgrade(self.entrance.clone(), request, seat);
+            return upgraded.unwrap_or_else(|error| respond::error(&error));
         }
         if access::is_stream(request.uri().path()) {
             let answer = Box::pin(self.answer_stream(request, seat)).await;
@@ -110,10 +122,27 @@ impl Door {
         headers: &Headers<'_>,
         body: &[u8],
     ) -> Result<Reply> {
-        if self.is_dev {
-            origin::check_local(headers)?;
+        self.check_host(headers)?;
+        self.databases.post(path, headers, Posted::Whole(Whole::Json(body))).await
+    }
+
+    /// The same for the loop, which can't wait. `recalled` is what it keeps of the request's token.
+    pub fn begin(
+        &self,
+        path: &str,
+        headers: &Headers<'_>,
+        recalled: &mut Recalled,
+        body: Whole<'_>,
+        now: Instant,
+    ) -> Begun {
+        match self.check_host(headers) {
+            Ok(()) => self.databases.begin(path, headers, recalled, body, now),
+            Err(error) => Begun::Replied(Err(error)),
         }
-        self.databases.post(path, headers, Posted::Whole(body)).await
+    }
+
+    fn check_host(&self, headers: &Headers<'_>) -> Result<()> {
+        if self.is_dev { origin::check_local(headers) } else { Ok(()) }
     }
 
     async fn answer_stream(
@@ -131,7 +160,7 @@ impl Door {
 
     /// An edge that has just started is about to get one.
     async fn wait_for_lease(&self) -> Result<()> {
-        const LOOKS: (std::time::Duration, usize) = (std::time::Duration::from_millis(50), 40);
+        const LOOKS: (Duration, usize) = (Duration::from_millis(50), 40);
         for _ in 0..LOOKS.1 {
             tokio::time::sleep(LOOKS.0).await;
             if !self.authority.lacks_edge_lease() {
@@ -202,7 +231,7 @@ impl Door {
 
 /// A body whose end is an error unless `check` passes then.
 fn ending_with(check: impl FnOnce() -> Result<()> + Send + 'static, body: RequestBody) -> Body {
-    let body = Body::new(TimeoutBody::new(STALL_TIME, body));
+    let body = Body::new(body);
     if body.is_end_stream() {
         return body;
     }

@@ -6,11 +6,13 @@
 use std::io;
 use std::sync::Arc;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::{ServerConfig, ServerConnection};
 use tokio_rustls::server::TlsStream;
 use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor};
 
 const HTTP2: &[u8] = b"h2";
+/// What a new session of rustls holds for a client that is behind.
+const UNSENT_BYTES: usize = 64 << 10;
 
 #[derive(Clone)]
 pub struct Tls {
@@ -34,5 +36,18 @@ impl Tls {
         let first_choice = start.client_hello().alpn().and_then(|mut offers| offers.next());
         let config = if first_choice == Some(HTTP2) { self.http2 } else { self.http1 };
         start.into_stream(config).await
+    }
+
+    /// Goes on with a session that has long had its handshake.
+    pub async fn resume<S>(
+        &self,
+        socket: S,
+        mut session: ServerConnection,
+    ) -> io::Result<TlsStream<S>>
+    where
+        S: AsyncRead + AsyncWrite + Unpin,
+    {
+        session.set_buffer_limit(Some(UNSENT_BYTES));
+        TlsAcceptor::from(self.http1.clone()).accept_with(socket, |fresh| *fresh = session).await
     }
 }

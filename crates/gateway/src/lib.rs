@@ -1,6 +1,6 @@
 //! The HTTP front door of every edge and lake node.
 //!
-//! `/db/` is served here, with nothing between the socket and the router. Every other path passes
+//! `/db/` and `/direct` are served here, and on an edge mostly by its loop: see `front`. Every other path passes
 //! the table in `access` and goes to the routes that the binary hands in, or from an edge to a lake
 //! node. Connections, requests in flight and the bytes that they hold are all bounded.
 
@@ -13,6 +13,7 @@ mod database;
 mod door;
 mod encoders;
 mod encoding;
+mod front;
 mod handshake;
 mod headers;
 mod http2;
@@ -25,12 +26,13 @@ mod proxy;
 mod respond;
 mod revocations;
 mod seats;
-mod short;
+mod socket;
 mod streams;
 mod telemetry;
 mod tokens;
 mod top;
 mod unsent;
+mod upgrade;
 
 pub use revocations::Revocations;
 pub use seats::Seats;
@@ -40,19 +42,21 @@ use std::io;
 use std::sync::Arc;
 use tidewater_catalog::Router;
 use tidewater_net::Net;
-use tidewater_threads::{Intake, Pace};
+use tidewater_reactor::{Bell, Front, Sockets};
 
 /// Listens on this node's client port, and serves it in the background.
 ///
 /// `routes` get the caller's [`tidewater_auth::Grant`] as an extension, and need an admin token
 /// unless `access` says otherwise. Pages under `/console` are served without one.
+///
+/// An edge gives the parts of its loop, and gets the [`Front`] that the loop must then run.
 pub async fn serve(
     net: Net,
     router: Router,
     revocations: Revocations,
     routes: axum::Router,
-    pace: Arc<Pace>,
-) -> io::Result<Arc<Seats>> {
+    loop_parts: Option<(Sockets, Bell)>,
+) -> io::Result<(Arc<Seats>, Option<Box<dyn Front>>)> {
     let tls = net.certificates().map(|it| handshake::Tls::new(&it.for_clients()));
     let socket = net.listen(net.my_config().port)?;
     let (authority, audit) =
@@ -60,9 +64,10 @@ pub async fn serve(
     audit.record_queries_of(&authority);
     let routes = routes.merge(telemetry::routes(net.clone())).merge(audit.routes());
     let routes = routes.merge(tokens::routes(router.clone(), revocations));
-    let intake = Intake::here(&pace)?;
-    let door = door::Door::new(net, router, authority, audit, routes, pace)?;
+    let (entrance, opening) = loop_parts.map(front::open).unzip();
+    let door = Arc::new(door::Door::new(net, router, authority, audit, routes, entrance)?);
     let seats = Seats::new();
-    tokio::spawn(listener::accept(socket, intake, tls, Arc::new(door), seats.clone()));
-    Ok(seats)
+    let front = opening.map(|opening| opening.finish(door.clone(), tls.clone(), seats.clone()));
+    tokio::spawn(listener::accept(socket, tls, door, seats.clone()));
+    Ok((seats, front))
 }

@@ -5,7 +5,8 @@ use crate::body::RequestBody;
 use crate::door::Door;
 use crate::handshake::Tls;
 use crate::seats::{Seat, Seats, none_is_free, refusal_limit};
-use crate::{http2, respond, short};
+use crate::socket::{ClientSocket, Stream};
+use crate::{front, http2, respond};
 use hyper::Version;
 use hyper::body::Body as _;
 use hyper::server::conn::http1;
@@ -16,43 +17,28 @@ use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_threads::{AbruptEnd, ClientSocket, Intake, spawn_movable};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
-use tokio_io_timeout::TimeoutWriter;
 
 pub const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
-/// For the next request's headers. It outlasts the usual clients' pools, so that they close first
-/// and never send a write into a connection that is closing.
-pub const IDLE_TIME: Duration = Duration::from_secs(120);
 /// How long a client may leave its reply unread.
 pub const WRITE_STALL_TIME: Duration = Duration::from_secs(60);
 /// Also the limit on a request's headers.
 pub const BUFFER_BYTES: usize = 64 << 10;
 const REFUSAL_TIME: Duration = Duration::from_secs(1);
 
-pub async fn accept(
-    listener: TcpListener,
-    intake: Arc<Intake>,
-    tls: Option<Tls>,
-    door: Arc<Door>,
-    seats: Arc<Seats>,
-) {
+pub async fn accept(listener: TcpListener, tls: Option<Tls>, door: Arc<Door>, seats: Arc<Seats>) {
     let refusals = Arc::new(Semaphore::new(refusal_limit()));
     loop {
         let accepted = tokio::select! {
             biased;
             accepted = listener.accept() => accepted,
-            () = seats.admitting.cancelled() => return,
+            () = seats.stopping.cancelled() => return,
         };
-        let prepare = |(stream, _): (TcpStream, _)| {
-            let _ = stream.set_nodelay(true);
-            ClientSocket::new(stream, intake.clone())
-        };
-        let socket = match accepted.and_then(prepare) {
-            Ok(socket) => socket,
+        let socket = match accepted {
+            Ok((socket, _)) => socket,
             Err(error) => {
                 // Out of file descriptors, most likely. Trying again at once would spin.
                 tracing::warn!(%error, "can't accept a client");
@@ -60,9 +46,10 @@ pub async fn accept(
                 continue;
             }
         };
+        let _ = socket.set_nodelay(true);
         let (tls, door) = (tls.clone(), door.clone());
         if let Some(seat) = seats.take() {
-            spawn_movable(secure(socket, tls, door, Some(seat)));
+            tokio::spawn(secure(socket, tls, door, Some(seat)));
         } else if let Ok(permit) = refusals.clone().try_acquire_owned() {
             tokio::spawn(async move {
                 let _ = timeout(REFUSAL_TIME, secure(socket, tls, door, None)).await;
@@ -72,59 +59,55 @@ pub async fn accept(
     }
 }
 
-async fn secure(
-    mut socket: ClientSocket,
-    tls: Option<Tls>,
-    door: Arc<Door>,
-    seat: Option<Arc<Seat>>,
-) {
-    let end = socket.abrupt_end();
-    socket.unsent_limit = seat.as_ref().map(|seat| seat.unsent_limit.clone());
-    let mut socket = TimeoutWriter::new(socket);
-    socket.set_timeout(Some(WRITE_STALL_TIME));
-    let socket = Box::pin(socket);
-    let Some(tls) = tls else { return converse(socket, end, door, seat).await };
+async fn secure(socket: TcpStream, tls: Option<Tls>, door: Arc<Door>, seat: Option<Arc<Seat>>) {
+    let socket = ClientSocket::new(socket, seat.as_deref());
+    let Some(tls) = tls else { return converse(Stream::plain(socket), door, seat).await };
     match Box::pin(timeout(HANDSHAKE_TIME, tls.accept(socket))).await {
-        Ok(Ok(socket)) => Box::pin(converse(socket, end, door, seat)).await,
+        Ok(Ok(socket)) => converse(Stream::secure(socket), door, seat).await,
         Ok(Err(error)) => tracing::debug!(%error, "a client's TLS handshake failed"),
         Err(_) => tracing::debug!("a client's TLS handshake stalled"),
     }
 }
 
-async fn converse(
-    mut socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    end: AbruptEnd,
-    door: Arc<Door>,
-    seat: Option<Arc<Seat>>,
-) {
-    let unread = match &seat {
-        Some(seat) => short::serve(&mut socket, &door, seat).await,
-        None => Ok(Some(Vec::new())),
-    };
-    match unread {
-        Ok(Some(mut unread)) => {
-            let is_http2 = Box::pin(http2::is_spoken(&mut socket, &mut unread)).await;
-            let (reader, writer) = tokio::io::split(socket);
-            let socket = tokio::io::join(std::io::Cursor::new(unread).chain(reader), writer);
-            if !is_http2 {
-                Box::pin(converse_by_hyper(socket, end, door, seat)).await;
-            } else if let Err(error) = Box::pin(http2::serve(socket, door, seat)).await {
-                tracing::debug!(%error, "a client's connection failed");
-            }
+/// The first bytes show who serves the connection: the edge's loop, `h2` or hyper.
+async fn converse(mut stream: Stream, door: Arc<Door>, seat: Option<Arc<Seat>>) {
+    if let Some(seat) = &seat {
+        let has_spoken = tokio::select! {
+            biased;
+            read = timeout(door.idle_time, stream.read_ahead()) => matches!(read, Ok(Ok(1..))),
+            () = seat.closing() => false,
+        };
+        if !has_spoken {
+            return drop(stream.shutdown().await);
         }
-        Ok(None) => drop(socket.shutdown().await),
-        Err(error) => tracing::debug!(%error, "a client's connection failed"),
+    }
+    if opens_with(&mut stream, http2::OPENING).await {
+        if let Err(error) = Box::pin(http2::serve(stream, door, seat)).await {
+            tracing::debug!(%error, "a client's connection failed");
+        }
+    } else if let Some((entrance, seat)) = door.entrance.as_ref().zip(seat.as_ref())
+        && front::may_be_plain(&stream.unread)
+    {
+        entrance.hand_over_http(stream, seat.clone());
+    } else {
+        Box::pin(converse_by_hyper(stream, door, seat)).await;
     }
 }
 
-async fn converse_by_hyper(
-    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    end: AbruptEnd,
-    door: Arc<Door>,
-    seat: Option<Arc<Seat>>,
-) {
+/// It reads no more than it needs to tell.
+async fn opens_with(stream: &mut Stream, opening: &[u8]) -> bool {
+    while stream.unread.len() < opening.len() && opening.starts_with(&stream.unread) {
+        if !matches!(timeout(HANDSHAKE_TIME, stream.read_ahead()).await, Ok(Ok(1..))) {
+            return false;
+        }
+    }
+    stream.unread.starts_with(opening)
+}
+
+pub async fn converse_by_hyper(socket: Stream, door: Arc<Door>, seat: Option<Arc<Seat>>) {
+    let end = socket.abrupt_end();
     let mut http = http1::Builder::new();
-    http.timer(Alarm::new()).header_read_timeout(IDLE_TIME).max_buf_size(BUFFER_BYTES);
+    http.timer(Alarm::new()).header_read_timeout(door.idle_time).max_buf_size(BUFFER_BYTES);
     let socket = TokioIo::new(socket);
     let ended = match seat {
         Some(seat) => {

@@ -6,7 +6,7 @@ use hyper::header::{CONNECTION, CONTENT_TYPE, HeaderValue, WWW_AUTHENTICATE};
 use hyper::{Method, StatusCode};
 use std::cell::RefCell;
 use std::time::{SystemTime, UNIX_EPOCH};
-use tidewater_model::{Code, Error, Result};
+use tidewater_model::{Code, Error, Position, Result};
 
 /// Some clients compare it exactly, so it has no charset.
 const JSON: HeaderValue = HeaderValue::from_static("application/json");
@@ -18,14 +18,38 @@ pub fn json(status: StatusCode, body: impl Into<Body>) -> Response {
     response
 }
 
-pub fn error(error: &Error) -> Response {
+/// Counts an error that a client is about to get, and gives its status and its body.
+pub fn refusal(error: &Error) -> (StatusCode, String) {
     metrics::counter!("tidewater_http_errors_total", "code" => error.code.name()).increment(1);
-    let status = StatusCode::from_u16(error.code.http_status()).expect("a valid status");
-    let mut response = json(status, error.to_json());
+    (StatusCode::from_u16(error.code.http_status()).expect("a valid status"), error.to_json())
+}
+
+pub fn error(error: &Error) -> Response {
+    let (status, body) = refusal(error);
+    let mut response = json(status, body);
     if error.code == Code::Unauthorized {
         response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
     }
     response
+}
+
+/// `Tidewater-Position`, spelled with no allocation.
+pub struct PositionText([u8; 48], usize);
+
+impl PositionText {
+    pub fn new(Position { epoch, lsn }: Position) -> Self {
+        let (mut text, mut numbers) = (Self([0; _], 0), [itoa::Buffer::new(); 2]);
+        let [first, second] = &mut numbers;
+        for part in [first.format(epoch.0), ".", second.format(lsn.0)] {
+            text.0[text.1..][..part.len()].copy_from_slice(part.as_bytes());
+            text.1 += part.len();
+        }
+        text
+    }
+
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0[..self.1]).expect("digits and a dot")
+    }
 }
 
 /// The `Date` header, which each thread writes out once a second.

@@ -18,7 +18,8 @@ pub struct Seats {
     limit: usize,
     free: Arc<Semaphore>,
     /// Cancelled when the node takes no more connections.
-    pub(crate) admitting: CancellationToken,
+    pub(crate) stopping: CancellationToken,
+    /// The same, for each reply to look at with no lock.
     is_stopping: AtomicBool,
     closing: CancellationToken,
 }
@@ -28,9 +29,9 @@ pub struct Seat {
     /// Random, so that no other connection to any node has it.
     pub id: u64,
     seats: Arc<Seats>,
-    /// Its own, so that serving threads share no lock.
+    /// Its own, so that connections share no lock.
     closing: CancellationToken,
-    pub unsent_limit: tidewater_threads::UnsentLimit,
+    pub unsent_limit: crate::socket::UnsentLimit,
     _permit: OwnedSemaphorePermit,
     _file: SemaphorePermit<'static>,
 }
@@ -55,9 +56,9 @@ pub fn none_is_free() -> Error {
 impl Seats {
     pub(crate) fn new() -> Arc<Self> {
         let limit = connection_limit();
-        let (admitting, is_stopping, closing) = Default::default();
+        let (stopping, is_stopping, closing) = Default::default();
         let free = Arc::new(Semaphore::new(limit));
-        Arc::new(Self { limit, free, admitting, is_stopping, closing })
+        Arc::new(Self { limit, free, stopping, is_stopping, closing })
     }
 
     pub(crate) fn take(self: &Arc<Self>) -> Option<Arc<Seat>> {
@@ -74,10 +75,19 @@ impl Seats {
         }))
     }
 
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Relaxed)
+    }
+
+    /// Whether connections should close as soon as they are idle.
+    pub(crate) fn is_closing(&self) -> bool {
+        self.closing.is_cancelled()
+    }
+
     /// Stops listening, and returns once every connection has had its replies and is closed.
     pub async fn empty(&self) {
-        self.admitting.cancel();
         self.is_stopping.store(true, Relaxed);
+        self.stopping.cancel();
         tokio::time::sleep(LAST_REQUEST_TIME).await;
         self.closing.cancel();
         let _all = self.free.acquire_many(self.limit as u32).await;
@@ -87,7 +97,7 @@ impl Seats {
 impl Seat {
     /// Whether a reply should say that it is the connection's last.
     pub fn is_stopping(&self) -> bool {
-        self.seats.is_stopping.load(Relaxed)
+        self.seats.is_stopping()
     }
 
     pub fn others_free(&self) -> usize {

@@ -101,6 +101,11 @@ impl Expansion {
             })?,
             _ => return Err(malformed("give exactly one of `sql` and `sql_id`")),
         };
+        self.count(&sql, id.is_some()).map(|()| sql)
+    }
+
+    /// Checks a statement's text, which may be a copy of one that was stored.
+    pub fn count(&mut self, sql: &str, is_copy: bool) -> Result<()> {
         // SQLite would stop reading there, and run `DELETE FROM t` without its `WHERE`.
         if sql.contains('\0') {
             let message =
@@ -108,7 +113,7 @@ impl Expansion {
             return Err(Code::BadRequest.error(message));
         }
         self.sql_bytes += sql.len();
-        self.copied_bytes += id.map_or(0, |_| sql.len());
+        self.copied_bytes += if is_copy { sql.len() } else { 0 };
         self.statements += 1;
         if self.sql_bytes > REQUEST_BYTES || self.statements > STATEMENTS {
             return Err(Code::TooLarge.error(format!(
@@ -117,7 +122,7 @@ impl Expansion {
                 REQUEST_BYTES >> 20
             )));
         }
-        Ok(sql)
+        Ok(())
     }
 }
 

@@ -18,7 +18,9 @@ use crate::write::{self, Encode};
 use serde::Deserialize;
 use std::io::{self, Write};
 use std::mem::take;
-use tidewater_model::sql::{Command, Output, Session, SqlError, SqlRequest, TransactionId};
+use tidewater_model::sql::{
+    Command, Condition, Output, Session, SqlError, SqlRequest, Statement, Step, TransactionId,
+};
 use tidewater_model::{Code, DbId, Error, Result, Timestamp};
 
 /// An id begins with its epoch, and no database reaches this one.
@@ -85,7 +87,7 @@ pub fn parse(
     let stream = body.baton.as_ref().map(|baton| batons.open(baton, &binding())).transpose()?;
     let mut exchange = Exchange::new(endpoint, stream);
     let (mut expansion, stored) = (Expansion::default(), &exchange.stream.stored);
-    let mut commands = match endpoint {
+    let commands = match endpoint {
         Endpoint::Pipeline => {
             exchange.read_pipeline(required(body.requests, "requests")?, &mut expansion)?
         }
@@ -96,22 +98,33 @@ pub fn parse(
             vec![expansion.batch(required(body.batch, "batch")?, stored)?]
         }
     };
-    exchange.copied_bytes = expansion.copied_bytes;
-    exchange.forgets = drivers_sql(&commands).is_some();
-    if let Some(mark) = mark {
-        exchange.arrive_at(mark, &mut commands);
-    }
-    let (request, sent) = exchange.stream.standing.request(commands, exchange.close);
-    // This request is still refused. Its client takes it for part of a transaction, and so has left
-    // `BEGIN` out of a batch.
-    if exchange.mark.as_ref().is_some_and(Mark::is_over) {
-        exchange.stream.standing.leave();
-    }
-    exchange.in_vain = exchange.close.then(|| InVain::of(&request)).flatten();
-    exchange.is_free_cursor = endpoint == Endpoint::Cursor && request.session.transaction.is_none();
-    exchange.extends_transaction = request.session.transaction.is_some() && !sent.is_ending;
-    exchange.sent = sent;
-    Ok((request, exchange))
+    Ok(exchange.start(commands, &expansion, mark))
+}
+
+/// The pipeline that `@libsql/client` sends for `execute`, or for `batch` if there is a `begin`, so that a
+/// key matches whichever way it is sent. No [`Exchange::reply`] follows.
+pub fn of_statements(
+    begin: Option<&str>,
+    statements: impl ExactSizeIterator<Item = Statement>,
+) -> Result<(SqlRequest, Exchange)> {
+    let (mut expansion, count) = (Expansion::default(), statements.len());
+    let checked = statements.map(|it| expansion.count(&it.sql, true).map(|()| it));
+    let commands = match begin {
+        None => checked.map(|it| it.map(Command::Execute)).collect::<Result<_>>()?,
+        Some(begin) => {
+            let bare = |sql| Statement { want_rows: false, ..Statement::new(sql, Vec::new()) };
+            let mut steps = Vec::with_capacity(count + 3);
+            steps.push(Step { condition: None, statement: bare(begin) });
+            for (before, statement) in (0..).zip(checked.chain([Ok(bare("COMMIT"))])) {
+                steps.push(Step { condition: Some(Condition::Ok(before)), statement: statement? });
+            }
+            let condition = Some(Condition::Not(Box::new(Condition::Ok(count as u32 + 1))));
+            steps.push(Step { condition, statement: bare("ROLLBACK") });
+            vec![Command::Batch(steps)]
+        }
+    };
+    let exchange = Exchange { close: true, ..Exchange::new(Endpoint::Pipeline, None) };
+    Ok(exchange.start(commands, &expansion, None))
 }
 
 /// For a request that was refused before it could be read, if it names a transaction. `json` is as
@@ -169,6 +182,31 @@ impl Exchange {
         }
     }
 
+    fn start(
+        mut self,
+        mut commands: Vec<Command>,
+        expansion: &Expansion,
+        mark: Option<Mark>,
+    ) -> (SqlRequest, Self) {
+        self.copied_bytes = expansion.copied_bytes;
+        self.forgets = drivers_sql(&commands).is_some();
+        if let Some(mark) = mark {
+            self.arrive_at(mark, &mut commands);
+        }
+        let (request, sent) = self.stream.standing.request(commands, self.close);
+        // This request is still refused. Its client takes it for part of a transaction, and so has left
+        // `BEGIN` out of a batch.
+        if self.mark.as_ref().is_some_and(Mark::is_over) {
+            self.stream.standing.leave();
+        }
+        self.in_vain = self.close.then(|| InVain::of(&request)).flatten();
+        self.is_free_cursor =
+            self.endpoint == Endpoint::Cursor && request.session.transaction.is_none();
+        self.extends_transaction = request.session.transaction.is_some() && !sent.is_ending;
+        self.sent = sent;
+        (request, self)
+    }
+
     fn arrive_at(&mut self, mut mark: Mark, commands: &mut Vec<Command>) {
         // The driver asks this alone if it could not read a cursor to its end, and has then thrown.
         if mark.is_new && self.resumed && commands[..] == [Command::GetAutocommit] {
@@ -219,7 +257,7 @@ impl Exchange {
     /// when it has neither.
     /// `root` is the database's URL as the client knows it, with no closing slash.
     pub fn steer(&mut self, root: impl FnOnce() -> Option<String>) {
-        if self.is_astray() || self.mark.is_none() && !self.forgets {
+        if self.is_astray() || !self.may_be_steered() {
             return;
         }
         let mut mark = Mark::default();
@@ -234,6 +272,10 @@ impl Exchange {
             true => self.mark.as_ref().and_then(|_| root()).map(|root| root + "/"),
             false => root().map(|root| format!("{root}/{}/{mark}/", Mark::SEGMENT)),
         };
+    }
+
+    pub fn may_be_steered(&self) -> bool {
+        self.mark.is_some() || self.forgets
     }
 
     fn is_astray(&self) -> bool {
@@ -339,6 +381,10 @@ impl Exchange {
             && self.resumed
             && !self.stream.standing.names_transaction()
             && self.answered.iter().all(Option::is_some)
+    }
+
+    pub fn has_withheld_commands(&self) -> bool {
+        !self.sent.withheld.is_empty()
     }
 
     /// If the client's commands were withheld, a request for the reply that they have had under this

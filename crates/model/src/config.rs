@@ -34,6 +34,10 @@ pub struct ClusterConfig {
     /// How long a stopping node serves on after `/ready` fails, so that balancers notice.
     #[serde(default = "default_stop_notice")]
     pub stop_notice_seconds: u16,
+    /// How long a client's connection may stay idle. The default outlasts the pools of the usual clients
+    /// and balancers, so that they close first and never send a write into a connection that is closing.
+    #[serde(default = "default_client_idle", skip_serializing_if = "is_default_client_idle")]
+    pub client_idle_seconds: NonZeroU32,
     /// How many audit entries are kept of each action and kind of token, so that no number of reads
     /// pushes out a restore.
     #[serde(default = "default_audit_entries")]
@@ -250,6 +254,14 @@ fn default_stop_notice() -> u16 {
     2
 }
 
+fn default_client_idle() -> NonZeroU32 {
+    NonZeroU32::new(620).expect("not zero")
+}
+
+fn is_default_client_idle(seconds: &NonZeroU32) -> bool {
+    *seconds == default_client_idle()
+}
+
 fn default_audit_entries() -> NonZeroU32 {
     NonZeroU32::new(250_000).expect("not zero")
 }
@@ -311,6 +323,7 @@ impl ClusterConfig {
             dev,
             latency_ms: None,
             stop_notice_seconds: default_stop_notice(),
+            client_idle_seconds: default_client_idle(),
             audit_entries: default_audit_entries(),
             lease: default_lease(),
             edge: EdgeConfig::default(),

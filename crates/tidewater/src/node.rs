@@ -165,8 +165,12 @@ async fn start(net: Net) -> Result<Option<Running>> {
     }
     let (had_homes, checked) = (edge.as_ref().is_some_and(|edge| edge.had_homes), edge.clone());
     control.become_ready(had_homes, move || checked.as_ref().map_or(Ok(()), Edge::check_fitness));
-    let pace = Default::default();
-    let seats = tidewater_gateway::serve(net.clone(), router, revocations, routes, pace).await?;
+    let loop_parts = edge.as_ref().map(Edge::front_parts).transpose()?;
+    let (seats, front) =
+        tidewater_gateway::serve(net.clone(), router, revocations, routes, loop_parts).await?;
+    if let Some((edge, front)) = edge.as_ref().zip(front) {
+        edge.open_front(front);
+    }
     Ok(Some(Running { net, control, seats, queries, edge }))
 }
 

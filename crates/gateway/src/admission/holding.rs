@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tidewater_model::Result;
+use tidewater_model::sql::SqlRequest;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -20,16 +21,21 @@ const HELD_REQUESTS: usize = 16_384;
 const HOLD_TIME: Duration = Duration::from_secs(10);
 
 /// While it lives, a request is not among those in flight, so it takes no other's place there.
-struct Aside<'a>(&'a Admitted<'a>);
+struct Aside<'a>(&'a Admitted);
 
 impl Drop for Aside<'_> {
     fn drop(&mut self) {
         self.0.admission.held.fetch_sub(1, Relaxed);
-        self.0.admission.pace.in_flight.fetch_add(1, Relaxed);
+        self.0.admission.in_flight.fetch_add(1, Relaxed);
     }
 }
 
-impl Admitted<'_> {
+impl Admitted {
+    /// An open transaction's requests are not, as it may have the lock that the others are waiting for.
+    pub fn may_be_held(&self, request: &SqlRequest) -> bool {
+        self.ahead >= PLACES && request.session.transaction.is_none()
+    }
+
     /// Returns when the request may be sent, with its place if it needs one.
     pub async fn wait(&self) -> Result<Pass> {
         let mut pass = Pass::default();
@@ -46,8 +52,8 @@ impl Admitted<'_> {
     }
 
     async fn hold<T>(&self, until: impl Future<Output = T>) -> Result<T> {
-        let admission = self.admission;
-        admission.pace.in_flight.fetch_sub(1, Relaxed);
+        let admission = &self.admission;
+        admission.in_flight.fetch_sub(1, Relaxed);
         let (ahead, _aside) = (admission.held.fetch_add(1, Relaxed), Aside(self));
         let refuse = || busy("this node is holding too many requests for busy databases");
         if ahead >= HELD_REQUESTS {
@@ -85,7 +91,7 @@ mod tests {
 
     /// When each request was sent, in milliseconds, if they all come at once and take `time`.
     async fn sent_at(databases: &[&str], time: Duration) -> Vec<u128> {
-        let (admission, start) = (Admission::new(Default::default()), Instant::now());
+        let (admission, start) = (Admission::new(), Instant::now());
         let send = async |database| {
             let admitted = admission.admit(database).unwrap();
             let (pass, sent) = (admitted.wait().await.unwrap(), start.elapsed());
@@ -93,7 +99,7 @@ mod tests {
             sent.as_millis()
         };
         let times = join_all(databases.iter().copied().map(send)).await;
-        assert_eq!((admission.pace.in_flight.load(Relaxed), admission.held.load(Relaxed)), (0, 0));
+        assert_eq!((admission.in_flight.load(Relaxed), admission.held.load(Relaxed)), (0, 0));
         times
     }
 

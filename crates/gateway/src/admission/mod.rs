@@ -15,7 +15,6 @@ pub use tidewater_model::memory::NO_DATABASE;
 use tidewater_model::memory::{Claim, MEMORY};
 use tidewater_model::sql::{Command, SqlRequest};
 use tidewater_model::{Code, Error, Result};
-use tidewater_threads::Pace;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// Past the first, only a database that has few requests under way gets a place.
@@ -64,7 +63,8 @@ impl Counts {
 }
 
 pub struct Admission {
-    pace: Arc<Pace>,
+    /// The SQL requests that this node has taken from clients and not yet answered.
+    in_flight: AtomicUsize,
     by_database: Box<[Counts]>,
     hasher: RandomState,
     calls: Semaphore,
@@ -75,31 +75,31 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn new(pace: Arc<Pace>) -> Self {
-        Self {
-            pace,
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self {
+            in_flight: AtomicUsize::new(0),
             by_database: (0..COUNTER_LISTS).map(|_| Counts::default()).collect(),
             hasher: RandomState::new(),
             calls: Semaphore::new(CALLS),
             crowded: quick_cache::sync::Cache::new(CROWDED_DATABASES),
             held: AtomicUsize::new(0),
             held_total: metrics::counter!("tidewater_requests_held_total"),
-        }
+        })
     }
 }
 
 /// A request's place among those in flight.
-pub struct Admitted<'a> {
-    admission: &'a Admission,
+pub struct Admitted {
+    admission: Arc<Admission>,
     /// The hash of its name.
     database: u64,
     /// How many of the database's requests were here when this one came.
     ahead: u32,
 }
 
-impl Drop for Admitted<'_> {
+impl Drop for Admitted {
     fn drop(&mut self) {
-        self.admission.pace.in_flight.fetch_sub(1, Relaxed);
+        self.admission.in_flight.fetch_sub(1, Relaxed);
         self.admission.counts_with(self.database).remove(self.database);
     }
 }
@@ -127,19 +127,23 @@ impl Held<'_> {
         self.bytes
     }
 
+    pub fn into_claim(self) -> Option<Claim> {
+        self.claim
+    }
+
     pub fn release(&mut self) {
         (self.bytes, self.claim) = (0, None);
     }
 }
 
 impl Admission {
-    pub fn admit(&self, database: &str) -> Result<Admitted<'_>> {
+    pub fn admit(self: &Arc<Self>, database: &str) -> Result<Admitted> {
         MEMORY.admit(database).inspect_err(count_shed)?;
         let database = self.hasher.hash_one(database);
         let ahead = self.counts_with(database).add(database);
-        let admitted = Admitted { admission: self, database, ahead };
+        let admitted = Admitted { admission: self.clone(), database, ahead };
         let most = if ahead < FEW_REQUESTS { MOST_REQUESTS } else { REQUESTS };
-        if self.pace.in_flight.fetch_add(1, Relaxed) >= most {
+        if self.in_flight.fetch_add(1, Relaxed) >= most {
             return Err(busy("this node is overloaded"));
         }
         if ahead >= REQUESTS_PER_DATABASE {
@@ -161,16 +165,24 @@ impl Admission {
     }
 }
 
-/// The memory for the statements of a request that has many.
-pub fn claim_for_statements(database: &str, request: &SqlRequest) -> Result<Option<Claim>> {
+fn count_statements(request: &SqlRequest) -> usize {
     let count = |command: &Command| match command {
         Command::Batch(steps) => steps.len(),
         _ => 1,
     };
-    let statements: usize = request.commands.iter().map(count).sum();
-    if statements < MANY_STATEMENTS {
+    request.commands.iter().map(count).sum()
+}
+
+pub fn has_many_statements(request: &SqlRequest) -> bool {
+    count_statements(request) >= MANY_STATEMENTS
+}
+
+/// The memory for the statements of a request that has many.
+pub fn claim_for_statements(database: &str, request: &SqlRequest) -> Result<Option<Claim>> {
+    if !has_many_statements(request) {
         return Ok(None);
     }
+    let statements = count_statements(request);
     let mut claim = MEMORY.claim(database);
     claim.resize(BYTES_A_STATEMENT * statements).inspect_err(count_shed).map(|()| Some(claim))
 }
@@ -191,18 +203,18 @@ mod tests {
 
     #[test]
     fn a_flooded_database_leaves_room_for_others_and_recovers() {
-        let admission = Admission::new(Default::default());
+        let admission = Admission::new();
         let admitted: Vec<_> = (0..REQUESTS).map_while(|_| admission.admit("hot").ok()).collect();
         assert_eq!(admitted.len(), REQUESTS_PER_DATABASE as usize);
         assert!(["a", "b", "c", "d"].iter().any(|other| admission.admit(other).is_ok()));
         drop(admitted);
         assert!(admission.admit("hot").is_ok());
-        assert_eq!(admission.pace.in_flight.load(Relaxed), 0);
+        assert_eq!(admission.in_flight.load(Relaxed), 0);
     }
 
     #[test]
     fn no_idle_database_is_refused_for_the_floods_of_others() {
-        let admission = Admission::new(Default::default());
+        let admission = Admission::new();
         let admission = &admission;
         let flood = |name| (0..REQUESTS).map_while(move |_| admission.admit(name).ok()).collect();
         let _floods: [Vec<_>; 6] = ["a", "b", "c", "d", "e", "f"].map(flood);
@@ -211,7 +223,7 @@ mod tests {
 
     #[test]
     fn large_bodies_share_a_bound_that_small_ones_ignore() {
-        let admission = Admission::new(Default::default());
+        let admission = Admission::new();
         MEMORY.set_limit(COPIES_OF_A_BODY << 20);
         let hold = |bytes| {
             let mut held = admission.hold("acme");

@@ -4,7 +4,7 @@ use super::Databases;
 use crate::admission::Admitted;
 use std::pin::pin;
 use std::time::Instant;
-use tidewater_catalog::{Forward, Routed};
+use tidewater_catalog::{Forward, Routed, Tried};
 use tidewater_model::home::GroupCall;
 use tidewater_model::sql::SqlRequest;
 use tidewater_model::{Code, DbId, Result};
@@ -20,31 +20,35 @@ struct Timed<'a> {
 
 impl Drop for Timed<'_> {
     fn drop(&mut self) {
-        let now = Instant::now();
-        self.databases.home_seconds.record(now - self.start);
-        if let (Some(name), GroupCall::Sql { request, .. }) = (self.name, &self.call) {
-            self.databases.top.note(name, request, now - self.start, now);
+        if let GroupCall::Sql { request, .. } = &self.call {
+            self.databases.note_time(self.name, request, self.start);
         }
     }
 }
 
 impl Databases {
+    pub(super) fn note_time(&self, name: Option<&str>, request: &SqlRequest, start: Instant) {
+        let now = Instant::now();
+        self.home_seconds.record(now - start);
+        name.inspect(|name| self.top.note(name, request, now - start, now));
+    }
+
     pub(super) async fn send_home(
         &self,
-        admitted: &Admitted<'_>,
+        admitted: &Admitted,
         name: &str,
         expect: Option<DbId>,
         request: SqlRequest,
         forward: Forward,
-        start: Instant,
+        tried: Option<Box<Tried>>,
     ) -> Result<Routed> {
-        // An open transaction may hold the lock that the others are waiting for.
-        let may_wait = request.session.transaction.is_none();
+        let start = tried.as_ref().map_or_else(Instant::now, |tried| tried.began);
+        let may_wait = admitted.may_be_held(&request);
         let call = GroupCall::Sql { db: DbId(0), request, witness: None };
         let mut timed = Timed { databases: self, name: Some(name), call, start };
         let pass = if may_wait { admitted.wait().await? } else { Default::default() };
-        let routed =
-            pass.cover(pin!(self.router.call_name(name, expect, &mut timed.call, forward))).await;
+        let calling = self.router.call_name(name, expect, &mut timed.call, forward, tried);
+        let routed = pass.cover(pin!(calling)).await;
         if routed
             .as_ref()
             .is_err_and(|error| matches!(error.code, Code::NotFound | Code::Forbidden))

@@ -1,199 +1,295 @@
-//! One Hrana request over HTTP, from its body to its reply. This is the hot path.
+//! One request to a database, from its body to its reply. This is the hot path.
+//!
+//! Its steps are plain functions: [`Call::open`], `read`, `check` and `prepare` come before the database
+//! is asked, and [`Prepared::finish`] after. [`Databases::post`] takes them in a task, and can wait between
+//! them. An edge's loop takes the [same steps](super::at_once), and can't.
 
 use super::root::{self, Root};
-use super::target::Target;
-use super::{Answer, Databases, Rights};
+use super::statements::Statements;
+use super::target::{Resource, SyncPath, Target, no_such_path};
+use super::{Answer, Databases, Reply, Rights, forward};
 use crate::admission::{Admitted, Held};
 use crate::body::RequestBody;
-use crate::encoding::{Encoded, HEAVY_BYTES, encode};
-use crate::headers::Headers;
+use crate::encoding::HEAVY_BYTES;
+use crate::headers::{Headers, KeptHead};
 use crate::parsing;
-use crate::respond;
-use crate::unsent::{Unsent, is_worth_counting};
-use axum::response::Response;
 use bytes::Bytes;
-use hyper::StatusCode;
-use hyper::header::{HeaderName, HeaderValue, LOCATION};
-use tidewater_catalog::Forward;
+use tidewater_auth::Grant;
+use tidewater_catalog::{Forward, Tried};
+use tidewater_direct::Mode;
 use tidewater_hrana::http::{Endpoint, Exchange, parse, unread};
 use tidewater_hrana::{Probe, TextGuard, is_python, refuse_stray};
+use tidewater_model::memory::Claim;
 use tidewater_model::sql::{Output, SqlError, SqlRequest};
-use tidewater_model::{Code, Error, NodeId, Position, Result};
+use tidewater_model::{Code, Error, Result};
+use tidewater_sync::{libsql, turso};
 
-const POSITION: HeaderName = HeaderName::from_static("tidewater-position");
-const LEADER: HeaderName = HeaderName::from_static("tidewater-leader");
 const IDEMPOTENCY_KEY_BYTES: usize = 255;
 
+type Results = Vec<Result<Output, SqlError>>;
+
 pub enum Posted<'a> {
-    /// No larger than a connection's buffer.
-    Whole(&'a [u8]),
+    Whole(Whole<'a>),
     Arriving(RequestBody),
 }
 
-pub struct Reply {
-    pub status: StatusCode,
-    pub position: Option<Position>,
-    /// The node that ran the request, to which a client may send its next one.
-    pub leader: Option<NodeId>,
-    pub json: Encoded,
-    /// Where a redirect leads.
-    pub location: Option<String>,
+/// A body that has all come, and is no larger than a message of the direct protocol.
+pub enum Whole<'a> {
+    Json(&'a [u8]),
+    Statements(Statements),
 }
 
-impl From<Reply> for Response {
-    fn from(Reply { status, position, leader, json, location }: Reply) -> Self {
-        let mut response = respond::json(status, json);
-        let value = |it: Position| HeaderValue::try_from(it.to_string()).expect("digits and a dot");
-        response.headers_mut().extend(position.map(|position| (POSITION, value(position))));
-        response.headers_mut().extend(leader.map(|node| (LEADER, node.0.into())));
-        let location = location.and_then(|url| HeaderValue::try_from(url).ok());
-        response.headers_mut().extend(location.map(|url| (LOCATION, url)));
-        response
-    }
-}
-
-pub struct Call<'a> {
-    pub endpoint: Endpoint,
+/// A request whose URL and token have passed.
+pub(super) struct Call {
+    endpoint: Endpoint,
+    /// Set if it came as statements, and so gets rows and not JSON.
+    mode: Option<Mode>,
     /// Clients of Hrana 3 keep the baton of a reply that has too few results. Those of Hrana 2 hide
     /// its error, and end their transaction at any HTTP error.
-    pub is_version_3: bool,
-    pub path: &'a str,
-    pub target: &'a Target<'a>,
+    is_version_3: bool,
+    has_key: bool,
+    pub target: Target<'static>,
     pub rights: Rights,
     pub forward: Forward,
 }
 
-impl Call<'_> {
-    pub async fn answer(
-        mut self,
-        databases: &Databases,
-        headers: &Headers<'_>,
-        mut body: Posted<'_>,
-    ) -> Result<Reply> {
-        let mut held = databases.admission.hold(&*self.target.name);
-        let (admitted, mut request, mut exchange) =
-            match self.read(databases, &mut body, &mut held).await {
+/// A request that has been admitted and parsed.
+pub(super) struct Read {
+    admitted: Admitted,
+    memory: Option<Claim>,
+    request: SqlRequest,
+    exchange: Exchange,
+}
+
+/// What turns a database's answer into the reply. It holds the request's place and memory until then.
+pub(super) struct Prepared {
+    pub call: Call,
+    pub admitted: Admitted,
+    pub exchange: Exchange,
+    guard: Option<TextGuard>,
+    probe: Option<Probe>,
+    /// Kept only for the clients that a reply may send to another URL.
+    head: Option<Box<KeptHead>>,
+    _memory: Option<Claim>,
+}
+
+#[expect(clippy::large_enum_variant, reason = "nearly every request has the larger")]
+pub(super) enum Next {
+    Ask(Prepared, SqlRequest),
+    Reply(Reply),
+}
+
+impl Databases {
+    pub async fn post(&self, path: &str, headers: &Headers<'_>, body: Posted<'_>) -> Result<Reply> {
+        let grant = self.authority.verify(headers.bearer());
+        let mode = if let Posted::Whole(whole) = &body { whole.mode() } else { None };
+        let mut call = Call::open(path, headers, grant.as_ref().map_err(Clone::clone), mode)?;
+        let mut read = match body {
+            Posted::Whole(mut body) => match call.read(self, &mut body) {
                 Ok(read) => read,
-                Err(error) => {
-                    return Box::pin(self.refuse_unread(databases, headers, body, error)).await;
-                }
-            };
-        if let Posted::Arriving(_) = body {
-            // The token may have been revoked by the time that its body has come.
-            databases.authority.verify(headers.bearer())?;
+                Err(error) => return call.refuse_unread(self, &body, error),
+            },
+            Posted::Arriving(mut body) => {
+                let read = match Box::pin(call.read_arriving(self, &mut body)).await {
+                    Ok(read) => read,
+                    Err(error) => return Box::pin(call.refuse_arriving(self, body, error)).await,
+                };
+                // The token may have been revoked by the time that its body has come.
+                self.authority.verify(headers.bearer())?;
+                read
+            }
+        };
+        call.check(headers, &mut read)?;
+        if needs_python_gate(headers) && call.target.moment.is_none() {
+            Box::pin(self.python.admit(&call.target.name)).await?;
         }
-        drop(body);
-        tidewater_sync::turso::refuse_push(&request)?;
-        request.idempotency_key = idempotency_key(headers)?;
-        if self.rights.db.zip(exchange.database()).is_some_and(|(token, baton)| token != baton) {
+        match call.prepare(self, path, headers, read) {
+            Next::Ask(prepared, request) => prepared.ask(self, request, None).await,
+            Next::Reply(reply) => Ok(reply),
+        }
+    }
+}
+
+pub(super) fn needs_python_gate(headers: &Headers<'_>) -> bool {
+    headers.client.is_some_and(is_python)
+}
+
+impl Whole<'_> {
+    pub(super) fn mode(&self) -> Option<Mode> {
+        if let Self::Statements(statements) = self { Some(statements.mode) } else { None }
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        match self {
+            Self::Json(json) => json.len(),
+            Self::Statements(statements) => statements.bytes,
+        }
+    }
+}
+
+impl Call {
+    pub fn open(
+        path: &str,
+        headers: &Headers<'_>,
+        grant: Result<&Grant>,
+        mode: Option<Mode>,
+    ) -> Result<Self> {
+        let ((target, resource), forward) = (Target::parse(path, headers)?, forward(headers)?);
+        let rights = Rights::of(grant?, &target)?;
+        let endpoint = match (resource, mode) {
+            (Resource::Root, Some(_)) if !target.was_sent_here() => Endpoint::Pipeline,
+            (Resource::Call(endpoint), None) => endpoint,
+            (Resource::Sync(SyncPath::Frames { .. }), None) => return Err(libsql::no_raw_pages()),
+            (Resource::TursoPull, None) => return Err(turso::refusal()),
+            _ => return Err(no_such_path()),
+        };
+        let is_version_3 =
+            mode.is_none() && path.rsplit('/').filter(|it| !it.is_empty()).nth(1) == Some("v3");
+        let (has_key, target) = (headers.idempotency_key.is_some(), target.into_owned());
+        Ok(Self { endpoint, mode, is_version_3, has_key, target, rights, forward })
+    }
+
+    pub fn read(&self, databases: &Databases, body: &mut Whole<'_>) -> Result<Read> {
+        let admitted = databases.admission.admit(&self.target.name)?;
+        let mut held = databases.admission.hold(&*self.target.name);
+        held.grow(body.bytes())?;
+        let parsed = match body {
+            Whole::Json(json) => self.parse(databases, json)?,
+            Whole::Statements(statements) => statements.take_request()?,
+        };
+        Read::new(admitted, held, parsed)
+    }
+
+    async fn read_arriving(&self, databases: &Databases, body: &mut RequestBody) -> Result<Read> {
+        let admitted = databases.admission.admit(&self.target.name)?;
+        let mut held = databases.admission.hold(&*self.target.name);
+        let json = body.read(&mut held).await?;
+        if json.len() < HEAVY_BYTES {
+            return Read::new(admitted, held, self.parse(databases, &json)?);
+        }
+        let (endpoint, mark) = (self.endpoint, self.target.mark.clone());
+        let (batons, binding, bytes) = (databases.batons.clone(), self.binding(), json.len());
+        let parse = move || parse(endpoint, &json, mark, &batons, || binding);
+        Read::new(admitted, held, parsing::on_worker(bytes, parse).await?)
+    }
+
+    fn parse(&self, databases: &Databases, json: &[u8]) -> Result<(SqlRequest, Exchange)> {
+        parse(self.endpoint, json, self.target.mark.clone(), &databases.batons, || self.binding())
+    }
+
+    pub fn refuse_unread(
+        &self,
+        databases: &Databases,
+        body: &Whole<'_>,
+        error: Error,
+    ) -> Result<Reply> {
+        let Whole::Json(json) = body else { return Err(error) };
+        let (batons, binding) = (&databases.batons, self.binding());
+        let exchange = unread(self.endpoint, json, self.is_version_3, batons, &binding);
+        self.refuse(databases, exchange, error)
+    }
+
+    async fn refuse_arriving(
+        &self,
+        databases: &Databases,
+        body: RequestBody,
+        error: Error,
+    ) -> Result<Reply> {
+        let json: Bytes = body.opening().await;
+        if json.len() < HEAVY_BYTES {
+            return self.refuse_unread(databases, &Whole::Json(&json), error);
+        }
+        let (endpoint, is_version_3, bytes) = (self.endpoint, self.is_version_3, json.len());
+        let (batons, binding) = (databases.batons.clone(), self.binding());
+        let read = move || unread(endpoint, &json, is_version_3, &batons, &binding);
+        self.refuse(databases, parsing::on_worker(bytes, read).await, error)
+    }
+
+    fn refuse(
+        &self,
+        databases: &Databases,
+        exchange: Option<Exchange>,
+        error: Error,
+    ) -> Result<Reply> {
+        let Some(mut exchange) = exchange else { return Err(error) };
+        let results = exchange.refused(error, self.has_key)?;
+        Ok(self.reply(databases, exchange, results))
+    }
+
+    pub fn check(&mut self, headers: &Headers<'_>, read: &mut Read) -> Result<()> {
+        turso::refuse_push(&read.request)?;
+        read.request.idempotency_key = idempotency_key(headers)?;
+        let of_baton = read.exchange.database();
+        if self.rights.db.zip(of_baton).is_some_and(|(token, baton)| token != baton) {
             return Err(Code::Forbidden.error(
                 "this baton and this token are for different databases that have had this name: \
                  open a new stream by sending a null baton",
             ));
         }
-        self.rights.db = self.rights.db.or(exchange.database());
+        self.rights.db = self.rights.db.or(of_baton);
+        Ok(())
+    }
 
+    /// Deals with the ways of particular clients, and with a request that needs no database.
+    pub fn prepare(
+        self,
+        databases: &Databases,
+        path: &str,
+        headers: &Headers<'_>,
+        Read { admitted, memory, mut request, mut exchange }: Read,
+    ) -> Next {
         let is_python = headers.client.is_some_and(is_python);
-        if is_python && self.target.moment.is_none() {
-            Box::pin(databases.python.admit(&self.target.name)).await?;
-        }
+        let sure_root = || self.sure_root(databases, path, headers);
         let stray = headers.client.and_then(|client| refuse_stray(client, &request));
-        let can_steer = || !is_python || self.sure_root(databases, headers).is_some();
+        let can_steer = || !is_python || sure_root().is_some();
         let stray = stray.or_else(|| exchange.refuse_stray_cursor(&request, can_steer));
         if let Some(results) = stray.or_else(|| exchange.refuse_stray_script(&request)) {
-            self.steer_stray(databases, headers, &mut exchange, &results);
-            return Ok(self.reply(databases, exchange, results));
+            headers.client.inspect(|client| exchange.steer_stray(client, &results, sure_root));
+            return Next::Reply(self.reply(databases, exchange, results));
         }
         if self.is_version_3 {
             exchange.note_drivers_batch(&request);
         }
         if self.is_version_3 && exchange.may_need_mark(&request) {
-            match (self.root(databases, headers), &self.target.tried) {
+            match (self.root(databases, path, headers), &self.target.tried) {
                 (Some(Root::Known(_)), None) => {}
-                (Some(Root::Guessed(url)), None) => return Ok(self.redirect(&url)),
+                (Some(Root::Guessed(url)), None) => return Next::Reply(self.redirect(&url)),
                 (Some(Root::Guessed(url)), Some(tried)) if root::checksum(&url) == *tried => {}
                 _ => {
                     let results = exchange.decline(root::unknown());
-                    return Ok(self.reply(databases, exchange, results));
+                    return Next::Reply(self.reply(databases, exchange, results));
                 }
             }
         }
 
         let guard = headers.client.and_then(|client| TextGuard::of(client, &request));
         let probe = is_python.then(|| Probe::add(&mut request)).flatten();
-        let (mut position, mut leader) = (None, None);
-        let mut results = if exchange.needs_no_database() {
-            Vec::new()
-        } else {
-            match self.run(databases, &admitted, &mut exchange, request).await {
-                Ok(Answer { mut reply, db, ran_on }) => {
-                    if probe.is_some_and(|it| it.finds_rollback(&mut reply.results)) {
-                        exchange.note_rollback_by_sqlite();
-                    }
-                    (position, leader) = (Some(reply.position), ran_on);
-                    exchange.answered(db, reply.results, reply.session)
-                }
-                Err(error) => exchange.refused(error, headers.idempotency_key.is_some())?,
-            }
-        };
-        exchange.steer(|| self.sure_root(databases, headers));
-        self.steer_stray(databases, headers, &mut exchange, &results);
-        if let Some(guard) = guard {
-            guard.refuse_unreadable(&mut results);
-        }
-        Ok(Reply { position, leader, ..self.reply(databases, exchange, results) })
-    }
-
-    /// A key goes only with the client's own commands. If those are withheld, their transaction is
-    /// ended first, which waits for a commit that is under way.
-    async fn run(
-        &self,
-        databases: &Databases,
-        admitted: &Admitted<'_>,
-        exchange: &mut Exchange,
-        mut request: SqlRequest,
-    ) -> Result<Answer> {
-        let recall = request.idempotency_key.as_ref().and_then(|key| exchange.recall(key));
-        request.idempotency_key.take_if(|_| recall.is_some());
-        let answer =
-            databases.run(admitted, self.target, &self.rights, self.forward, request).await;
-        let Some(recall) = recall else { return answer };
-        let first = databases.run(admitted, self.target, &self.rights, self.forward, recall);
-        match Box::pin(first).await {
-            Ok(first) => {
-                exchange.note_recalled();
-                Ok(first)
-            }
-            Err(error) if error.code == Code::Conflict => answer,
-            Err(error) => Err(error),
+        let head = (is_python || exchange.may_be_steered()).then(|| KeptHead::new(path, headers));
+        let prepared =
+            Prepared { call: self, admitted, exchange, guard, probe, head, _memory: memory };
+        match prepared.exchange.needs_no_database() {
+            true => Next::Reply(prepared.reply(databases, Vec::new())),
+            false => Next::Ask(prepared, request),
         }
     }
 
-    fn steer_stray(
+    fn sure_root(
         &self,
         databases: &Databases,
+        path: &str,
         headers: &Headers<'_>,
-        exchange: &mut Exchange,
-        results: &[Result<Output, SqlError>],
-    ) {
-        if let Some(client) = headers.client {
-            let root = || self.sure_root(databases, headers);
-            exchange.steer_stray(client, results, root);
-        }
+    ) -> Option<String> {
+        let is_sure = |root: &Root| matches!(root, Root::Known(_)) || self.target.was_sent_here();
+        self.root(databases, path, headers).filter(is_sure).map(Root::into_url)
     }
 
-    fn sure_root(&self, databases: &Databases, headers: &Headers<'_>) -> Option<String> {
-        let is_sure = |root: &Root| matches!(root, Root::Known(_)) || self.was_sent_here();
-        self.root(databases, headers).filter(is_sure).map(Root::into_url)
-    }
-
-    fn was_sent_here(&self) -> bool {
-        self.target.mark.is_some() || self.target.tried.is_some()
-    }
-
-    fn root(&self, databases: &Databases, headers: &Headers<'_>) -> Option<Root> {
-        let extra = if self.was_sent_here() { 4 } else { 2 };
-        Root::of(&databases.router.net().config(), headers, self.path, extra)
+    fn root(&self, databases: &Databases, path: &str, headers: &Headers<'_>) -> Option<Root> {
+        let extra = match self.mode {
+            Some(_) => 0,
+            None if self.target.was_sent_here() => 4,
+            None => 2,
+        };
+        Root::of(&databases.router.net().config(), headers, path, extra)
     }
 
     /// Has the client send the same request under a guess at its URL.
@@ -202,84 +298,100 @@ impl Call<'_> {
         let location = format!("{url}/{}/{}/v3/{endpoint}", root::TRIAL, root::checksum(url));
         // A proxy may mend a redirect to its backend's URL, and so make a wrong guess pass. With an
         // empty user the URL is the same to `fetch`, and no longer has that prefix.
-        let location = location.replacen("://", "://@", 1);
-        let (status, json) = (StatusCode::TEMPORARY_REDIRECT, Encoded::Whole("{}".into()));
-        Reply { status, position: None, leader: None, json, location: Some(location) }
+        Reply::redirect(location.replacen("://", "://@", 1))
     }
 
-    async fn read<'d>(
-        &self,
-        databases: &'d Databases,
-        body: &mut Posted<'_>,
-        held: &mut Held<'_>,
-    ) -> Result<(Admitted<'d>, SqlRequest, Exchange)> {
-        let admitted = databases.admission.admit(&self.target.name)?;
-        let (request, exchange) = match body {
-            Posted::Whole(body) => {
-                held.grow(body.len())?;
-                parse(self.endpoint, body, self.target.mark.clone(), &databases.batons, || {
-                    self.binding()
-                })?
-            }
-            Posted::Arriving(body) => {
-                Box::pin(async { self.parse(databases, body.read(held).await?).await }).await?
-            }
-        };
-        held.grow(exchange.copied_bytes)?;
-        Ok((admitted, request, exchange))
-    }
-
-    async fn refuse_unread(
-        &self,
-        databases: &Databases,
-        headers: &Headers<'_>,
-        body: Posted<'_>,
-        error: Error,
-    ) -> Result<Reply> {
-        let json = match body {
-            Posted::Whole(body) => Bytes::copy_from_slice(body),
-            Posted::Arriving(body) => body.opening().await,
-        };
-        let (endpoint, is_version_3, bytes) = (self.endpoint, self.is_version_3, json.len());
-        let (batons, binding) = (databases.batons.clone(), self.binding());
-        let read = move || unread(endpoint, &json, is_version_3, &batons, &binding);
-        let exchange =
-            if bytes < HEAVY_BYTES { read() } else { parsing::on_worker(bytes, read).await };
-        let Some(mut exchange) = exchange else { return Err(error) };
-        let results = exchange.refused(error, headers.idempotency_key.is_some())?;
-        Ok(self.reply(databases, exchange, results))
-    }
-
-    fn reply(
-        &self,
-        databases: &Databases,
-        exchange: Exchange,
-        mut results: Vec<Result<Output, SqlError>>,
-    ) -> Reply {
-        let unsent = is_worth_counting(&mut results).then(|| Unsent::new(&self.target.name));
-        unsent.as_ref().inspect(|unsent| unsent.count(&mut results));
-        let (status, json) = match exchange.reply(results, &databases.batons, || self.binding()) {
-            Ok(reply) => (StatusCode::OK, encode(reply, &self.target.name, unsent)),
-            Err(error) => (StatusCode::BAD_REQUEST, statement_error(&error)),
-        };
-        Reply { status, position: None, leader: None, json, location: None }
-    }
-
-    async fn parse(&self, databases: &Databases, body: Bytes) -> Result<(SqlRequest, Exchange)> {
-        let mark = self.target.mark.clone();
-        if body.len() < HEAVY_BYTES {
-            return parse(self.endpoint, &body, mark, &databases.batons, || self.binding());
+    fn reply(&self, databases: &Databases, exchange: Exchange, results: Results) -> Reply {
+        match self.mode {
+            Some(mode) => Reply::of_statements(&self.target.name, mode, results),
+            None => Reply::of_hrana(&self.target.name, results, |results| {
+                exchange.reply(results, &databases.batons, || self.binding())
+            }),
         }
-        let (endpoint, batons, binding) = (self.endpoint, databases.batons.clone(), self.binding());
-        let parsed = parsing::on_worker(body.len(), move || {
-            parse(endpoint, &body, mark, &batons, || binding)
-        });
-        parsed.await
     }
 
     /// With the access in it, a read-only token can't commit what another token began.
     fn binding(&self) -> String {
         format!("{} {}", self.target, self.rights.access as u8)
+    }
+}
+
+impl Read {
+    fn new(
+        admitted: Admitted,
+        mut held: Held<'_>,
+        (request, exchange): (SqlRequest, Exchange),
+    ) -> Result<Self> {
+        held.grow(exchange.copied_bytes)?;
+        Ok(Self { admitted, memory: held.into_claim(), request, exchange })
+    }
+}
+
+impl Prepared {
+    /// Asks the database, or goes on asking it if the request has been `tried`.
+    pub async fn ask(
+        mut self,
+        databases: &Databases,
+        request: SqlRequest,
+        tried: Option<Box<Tried>>,
+    ) -> Result<Reply> {
+        let answer = self.run(databases, request, tried).await;
+        self.finish(databases, answer)
+    }
+
+    /// A key goes only with the client's own commands. If those are withheld, their transaction is
+    /// ended first, which waits for a commit that is under way.
+    async fn run(
+        &mut self,
+        databases: &Databases,
+        mut request: SqlRequest,
+        tried: Option<Box<Tried>>,
+    ) -> Result<Answer> {
+        let recall = request.idempotency_key.as_ref().and_then(|key| self.exchange.recall(key));
+        request.idempotency_key.take_if(|_| recall.is_some());
+        let (admitted, Call { target, rights, forward, .. }) = (&self.admitted, &self.call);
+        let answer = databases.run(admitted, target, rights, *forward, request, tried).await;
+        let Some(recall) = recall else { return answer };
+        match Box::pin(databases.run(admitted, target, rights, *forward, recall, None)).await {
+            Ok(first) => {
+                self.exchange.note_recalled();
+                Ok(first)
+            }
+            Err(error) if error.code == Code::Conflict => answer,
+            Err(error) => Err(error),
+        }
+    }
+
+    pub fn finish(mut self, databases: &Databases, answer: Result<Answer>) -> Result<Reply> {
+        let Answer { mut reply, db, ran_on } = match answer {
+            Ok(answer) => answer,
+            Err(error) => {
+                let results = self.exchange.refused(error, self.call.has_key)?;
+                return Ok(self.reply(databases, results));
+            }
+        };
+        if self.probe.take().is_some_and(|it| it.finds_rollback(&mut reply.results)) {
+            self.exchange.note_rollback_by_sqlite();
+        }
+        let results = self.exchange.answered(db, reply.results, reply.session);
+        Ok(Reply {
+            position: Some(reply.position),
+            leader: ran_on,
+            ..self.reply(databases, results)
+        })
+    }
+
+    fn reply(mut self, databases: &Databases, mut results: Results) -> Reply {
+        if let Some(head) = &self.head {
+            let headers = head.headers();
+            let root = || self.call.sure_root(databases, &head.path, &headers);
+            self.exchange.steer(root);
+            headers.client.inspect(|client| self.exchange.steer_stray(client, &results, root));
+        }
+        if let Some(guard) = self.guard {
+            guard.refuse_unreadable(&mut results);
+        }
+        self.call.reply(databases, self.exchange, results)
     }
 }
 
@@ -294,10 +406,4 @@ fn idempotency_key(headers: &Headers<'_>) -> Result<Option<String>> {
              such as a UUID"
         ))),
     }
-}
-
-/// Version 1 reports a failed statement through the HTTP status.
-fn statement_error(SqlError { code, message }: &SqlError) -> Encoded {
-    let body = serde_json::json!({"message": message, "code": code, "error": message});
-    Encoded::Whole(body.to_string().into())
 }

@@ -1,20 +1,26 @@
 //! `/db/`: runs a client's requests at a database's home or in its past, with no more rights than
 //! its token gives.
 
+mod at_once;
 mod changes;
 mod home;
 mod http;
 mod past;
 mod phones;
 mod python;
+mod reply;
 mod rollback;
 mod root;
+mod statements;
 mod sync;
 mod target;
 mod websocket;
 
-pub use http::{Posted, Reply};
+pub use at_once::{Begun, Rest, Trying};
+pub use http::{Posted, Whole};
 pub use past::REVOCATION_DELAY;
+pub use reply::{Content, Reply, statement_rows};
+pub use statements::{SharedStatement, Statements};
 pub use target::is_of_sync;
 
 use crate::admission::{Admission, Admitted, claim_for_statements};
@@ -31,16 +37,15 @@ use serde_json::json;
 use std::io;
 use std::sync::Arc;
 use std::time::Instant;
-use target::{Resource, SyncPath, Target};
+use target::{Resource, Target};
 use tidewater_auth::{Authority, Grant};
-use tidewater_catalog::{Forward, Router};
+use tidewater_catalog::{Forward, Routed, Router, Tried};
 use tidewater_hrana::Batons;
 use tidewater_live::Live;
 use tidewater_model::config::Role;
 use tidewater_model::sql::{Access, SqlReply, SqlRequest};
 use tidewater_model::{AppId, Code, DbId, Moment, NodeId, Result, Timestamp};
 use tidewater_sync::phones::Phones;
-use tidewater_sync::{libsql, turso};
 
 pub struct Databases {
     router: Router,
@@ -85,6 +90,15 @@ impl Rights {
             reader,
         })
     }
+
+    /// Tells the database what the request may do there.
+    fn stamp(&self, target: &Target<'_>, request: &mut SqlRequest) {
+        request.version = target.version;
+        request.access = self.access;
+        request.token_issued_at = self.issued_at;
+        request.token_earliest = self.earliest;
+        request.token_app = self.app;
+    }
 }
 
 struct Answer {
@@ -92,6 +106,21 @@ struct Answer {
     /// Both are `None` for the past.
     db: Option<DbId>,
     ran_on: Option<NodeId>,
+}
+
+impl From<Routed> for Answer {
+    fn from(Routed { reply, db, leader }: Routed) -> Self {
+        Self { reply, db: Some(db), ran_on: Some(leader) }
+    }
+}
+
+/// Only a stored reply can differ, and a client must not be able to stop the node with one.
+fn check_count(answer: Answer, commands: usize) -> Result<Answer> {
+    if answer.reply.results.len() != commands {
+        return Err(Code::Conflict
+            .error("this Idempotency-Key was used for a different request: use a new key"));
+    }
+    Ok(answer)
 }
 
 fn forward(headers: &Headers<'_>) -> Result<Forward> {
@@ -141,7 +170,7 @@ impl Databases {
             return self.post(path, &headers, Posted::Arriving(body)).await.map(Response::from);
         }
         let ((target, resource), forward) = (Target::parse(path, &headers)?, forward(&headers)?);
-        if resource == Resource::Root && websocket::is_requested(&head.headers) {
+        if resource == Resource::Root && crate::upgrade::is_requested(&head.headers) {
             let target = target.into_owned();
             let request = Request::from_parts(head, body);
             return websocket::accept(self.clone(), request, target, forward, seat);
@@ -173,33 +202,20 @@ impl Databases {
             .to_string()
     }
 
-    pub async fn post(&self, path: &str, headers: &Headers<'_>, body: Posted<'_>) -> Result<Reply> {
-        let ((target, resource), forward) = (Target::parse(path, headers)?, forward(headers)?);
-        let rights = Rights::of(&self.authority.verify(headers.bearer())?, &target)?;
-        let endpoint = match resource {
-            Resource::Call(endpoint) => endpoint,
-            Resource::Sync(SyncPath::Frames { .. }) => return Err(libsql::no_raw_pages()),
-            Resource::TursoPull => return Err(turso::refusal()),
-            _ => return Err(target::no_such_path()),
-        };
-        let is_version_3 = path.rsplit('/').filter(|it| !it.is_empty()).nth(1) == Some("v3");
-        let call = http::Call { endpoint, is_version_3, path, target: &target, rights, forward };
-        call.answer(self, headers, body).await
-    }
-
     async fn run(
         &self,
-        admitted: &Admitted<'_>,
+        admitted: &Admitted,
         target: &Target<'_>,
         rights: &Rights,
         forward: Forward,
         request: SqlRequest,
+        tried: Option<Box<Tried>>,
     ) -> Result<Answer> {
         let second_try = rollback::on_empty_transaction(&request);
-        match (self.send(admitted, target, rights, forward, request).await, second_try) {
+        match (self.send(admitted, target, rights, forward, request, tried).await, second_try) {
             (Err(error), Some(request)) if error.code == Code::Conflict => {
                 let mut answer =
-                    Box::pin(self.send(admitted, target, rights, forward, request)).await?;
+                    Box::pin(self.send(admitted, target, rights, forward, request, None)).await?;
                 drop(answer.reply.results.remove(0));
                 Ok(answer)
             }
@@ -229,34 +245,25 @@ impl Databases {
 
     async fn send(
         &self,
-        admitted: &Admitted<'_>,
+        admitted: &Admitted,
         target: &Target<'_>,
         rights: &Rights,
         forward: Forward,
         mut request: SqlRequest,
+        tried: Option<Box<Tried>>,
     ) -> Result<Answer> {
-        let (start, commands) = (Instant::now(), request.commands.len());
-        request.version = target.version;
-        request.access = rights.access;
-        request.token_issued_at = rights.issued_at;
-        request.token_earliest = rights.earliest;
-        request.token_app = rights.app;
+        let commands = request.commands.len();
+        rights.stamp(target, &mut request);
         let _memory = claim_for_statements(&target.name, &request)?;
         let answer = if let Some((moment, reader)) = target.moment.zip(rights.reader.as_ref()) {
+            let start = Instant::now();
             let read = self.read_past(&target.name, moment, rights.db, reader, request);
             let reply = Box::pin(read).await;
             self.past_seconds.record(start.elapsed());
             Answer { reply: reply?, db: None, ran_on: None }
         } else {
-            let routed =
-                self.send_home(admitted, &target.name, rights.db, request, forward, start).await;
-            routed.map(|r| Answer { reply: r.reply, db: Some(r.db), ran_on: Some(r.leader) })?
+            self.send_home(admitted, &target.name, rights.db, request, forward, tried).await?.into()
         };
-        // Only a stored reply can differ, and a client must not be able to stop the node with one.
-        if answer.reply.results.len() != commands {
-            return Err(Code::Conflict
-                .error("this Idempotency-Key was used for a different request: use a new key"));
-        }
-        Ok(answer)
+        check_count(answer, commands)
     }
 }

@@ -34,7 +34,7 @@ impl Route {
         rights.db = db.or(rights.db);
         let admitted = databases.admission.admit(&target.name)?;
         let target = Target { version: request.version, ..target.clone() };
-        databases.send(&admitted, &target, &rights, Forward::Allowed, request).await
+        databases.send(&admitted, &target, &rights, Forward::Allowed, request, None).await
     }
 
     /// It runs a query first, so it is refused whenever a read would be, and the database upgrades

@@ -80,7 +80,8 @@ impl Call<'_> {
         let (Self { databases, target, .. }, rights) = (self, self.rights()?);
         let admitted = databases.admission.admit(&target.name)?;
         let read = SqlRequest::single(Statement::new("SELECT 1", Vec::new()));
-        let mut answer = databases.send(&admitted, target, &rights, Forward::Allowed, read).await?;
+        let mut answer =
+            databases.send(&admitted, target, &rights, Forward::Allowed, read, None).await?;
         answer.reply.results.remove(0)?;
         let (name, db) = (Arc::from(&*target.name), answer.db.expect("it ran at a home"));
         let wanted = Wanted { name, db: Some(db), ..Wanted::default() };

@@ -110,6 +110,11 @@ impl<'a> Target<'a> {
         Ok((target, resource))
     }
 
+    /// Whether an earlier reply gave the client this URL.
+    pub fn was_sent_here(&self) -> bool {
+        self.mark.is_some() || self.tried.is_some()
+    }
+
     pub fn into_owned(self) -> Target<'static> {
         Target { name: self.name.into_owned().into(), ..self }
     }

@@ -10,7 +10,7 @@ mod request;
 pub use request::StreamBody;
 
 use crate::door::Door;
-use crate::listener::{BUFFER_BYTES, HANDSHAKE_TIME, IDLE_TIME, WRITE_STALL_TIME};
+use crate::listener::{BUFFER_BYTES, HANDSHAKE_TIME, WRITE_STALL_TIME};
 use crate::parting::hear_out;
 use crate::seats::Seat;
 use places::Places;
@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tidewater_net::gathering::Gathering;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 
 const STREAMS: u32 = 1024;
@@ -31,16 +31,8 @@ const WINDOW_BYTES: u32 = 16 << 20;
 /// How long a connection with no requests has to confirm that it will send none.
 const PARTING_TIME: Duration = Duration::from_secs(1);
 
-/// Whether a connection opens as HTTP/2's do. It reads no more than it needs to tell.
-pub async fn is_spoken(socket: &mut (impl AsyncRead + Unpin), unread: &mut Vec<u8>) -> bool {
-    const OPENING: &[u8] = b"PRI ";
-    while unread.len() < OPENING.len() && OPENING.starts_with(unread) {
-        if !matches!(timeout(HANDSHAKE_TIME, socket.read_buf(unread)).await, Ok(Ok(1..))) {
-            return false;
-        }
-    }
-    unread.starts_with(OPENING)
-}
+/// How a connection that speaks it starts.
+pub const OPENING: &[u8] = b"PRI ";
 
 /// With no seat, each request is told that the node is full.
 pub async fn serve(
@@ -48,6 +40,7 @@ pub async fn serve(
     door: Arc<Door>,
     seat: Option<Arc<Seat>>,
 ) -> io::Result<()> {
+    let idle_time = door.idle_time;
     let mut connection = Connection::open(socket, Places::new(door, seat.clone())).await?;
     let closing = async {
         match &seat {
@@ -57,7 +50,7 @@ pub async fn serve(
     };
     let ended = tokio::select! {
         biased;
-        ended = connection.run_until_idle_for(IDLE_TIME) => ended,
+        ended = connection.run_until_idle_for(idle_time) => ended,
         () = closing => None,
     };
     match ended {

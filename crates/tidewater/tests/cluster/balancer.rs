@@ -1,10 +1,11 @@
-//! `@libsql/client` behind HAProxy, with the configuration that is shipped, while edges come and go.
+//! Clients behind HAProxy, with the configuration that is shipped.
 
 use crate::clients::tests;
+use crate::direct::client::{Direct, dial};
 use crate::support::{PROGRAM, eventually, repository};
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
-use std::io::{BufRead, BufReader};
+use serde_json::{Value, json};
+use std::io::{BufRead, BufReader, Write};
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -46,8 +47,27 @@ fn start_haproxy(config: &ClusterConfig, port: u16) -> Process {
     Process(haproxy.spawn().expect("haproxy is installed, as scripts/test does"))
 }
 
-#[test]
-fn a_rolling_restart_fails_no_request_and_a_kill_loses_or_doubles_none() {
+/// One region with TLS and tokens, behind HAProxy.
+struct Balanced {
+    _haproxy: Process,
+    nodes: Vec<Process>,
+    config: ClusterConfig,
+    url: String,
+    token: String,
+    client: Client,
+    _ports: loopback::Ports,
+    folder: tempfile::TempDir,
+}
+
+fn own_url(edge: &NodeConfig) -> String {
+    format!("https://127.0.0.1:{}", edge.port)
+}
+
+fn await_ready(client: &Client, edge: &NodeConfig) {
+    eventually("the edge is ready", || client.at(&own_url(edge)).get("/ready").ok());
+}
+
+fn start() -> Balanced {
     let folder = tempfile::tempdir().unwrap();
     let edges = (1..=3).map(|n| (format!("edge-{n}"), Role::Edge, "east"));
     let central = [("lake", Role::Lake), ("store", Role::Store)];
@@ -65,17 +85,59 @@ fn a_rolling_restart_fails_no_request_and_a_kill_loses_or_doubles_none() {
     let (token, ca) =
         (authority.issue(tidewater_auth::Scope::Admin, None).0, config.keys.join("ca.pem"));
     let client = Client::trusting(&url, Some(&ca)).unwrap().with_token(&token);
-    let await_ready = |edge: &NodeConfig| {
-        let direct = client.at(&format!("https://127.0.0.1:{}", edge.port));
-        eventually("the edge is ready", || direct.get("/ready").ok());
-    };
 
-    let mut nodes: Vec<_> = config.nodes.iter().map(|it| start_node(folder.path(), it)).collect();
-    config.with_role(Role::Edge).for_each(await_ready);
+    let nodes = config.nodes.iter().map(|it| start_node(folder.path(), it)).collect();
+    config.with_role(Role::Edge).for_each(|edge| await_ready(&client, edge));
     let _haproxy = start_haproxy(&config, port);
     let listed = eventually("HAProxy answers", || client.get("/v1/cluster").ok());
     assert_eq!(listed["nodes"][1]["url"], url);
 
+    Balanced { _haproxy, nodes, config, url, token, client, _ports: ports, folder }
+}
+
+/// A connection that is used with TLS on the loop must go on with it in a task.
+#[test]
+fn direct_connections_pass_it_and_one_of_http_outlives_its_time_on_the_loop() {
+    let Balanced { config, url, token, client, .. } = &start();
+    client.patiently(|it| it.create("acme", "east", None)).unwrap();
+    let secure = |url| {
+        let trusting = tidewater_net::tls::trusting(&config.keys.join("ca.pem")).unwrap();
+        let session = rustls::ClientConnection::new(trusting, "127.0.0.1".try_into().unwrap());
+        rustls::StreamOwned::new(session.unwrap(), dial(url))
+    };
+    let edge = &own_url(&config.nodes[0]);
+    for url in [url, edge] {
+        let mut direct = Direct::over(secure(url), url, None).ok().unwrap();
+        direct.use_token(1, token);
+        for length in [1, 3_000_000, 1] {
+            let reply = direct.run("acme", &format!("SELECT zeroblob({length})"));
+            assert!(reply.values() == [tidewater_model::Value::Blob(vec![0; length])]);
+        }
+        direct.unsent.push(0);
+        assert_eq!(direct.end().0, 1002);
+    }
+
+    let post = |sql: &str| {
+        let body = json!({"stmt": {"sql": sql}}).to_string();
+        let head = format!("authorization: Bearer {token}\r\ncontent-length: {}", body.len());
+        format!("POST /db/acme/v1/execute HTTP/1.1\r\nhost: edge\r\n{head}\r\n\r\n{body}")
+    };
+    let plain = [post("SELECT 'first'"), post("SELECT hex(zeroblob(500000))")].concat();
+    let others = [&post(&format!("SELECT 'third' -- {}", "x".repeat(100_000))), "GET /health"];
+    let mut socket = secure(edge);
+    write!(socket, "{plain}{} HTTP/1.1\r\nconnection: close\r\n\r\n", others.concat()).unwrap();
+    let replies = std::io::read_to_string(socket).unwrap();
+    let replies = Vec::from_iter(replies.split("HTTP/1.1 200 OK").skip(1));
+    assert_eq!(replies.len(), 4);
+    for (reply, wanted) in replies.iter().zip(["first", "}\r\n0\r\n\r\n", "third", "ok"]) {
+        assert!(reply.contains(wanted), "{wanted}");
+    }
+}
+
+#[test]
+fn a_rolling_restart_fails_no_request_and_a_kill_loses_or_doubles_none() {
+    let Balanced { nodes, config, url, token, client, folder, .. } = &mut start();
+    let ca = config.keys.join("ca.pem");
     for (way, signal, edges) in [("stock", Signal::TERM, 0..3), ("retrying", Signal::KILL, 1..2)] {
         let mut writer = tests("js", &["node", "js/keep-writing.js", way]);
         writer.current_dir(repository().join("tests/clients")).env("NODE_EXTRA_CA_CERTS", &ca);
@@ -97,7 +159,7 @@ fn a_rolling_restart_fails_no_request_and_a_kill_loses_or_doubles_none() {
                     .then_some(())
             });
             nodes[edge] = start_node(folder.path(), &config.nodes[edge]);
-            await_ready(&config.nodes[edge]);
+            await_ready(client, &config.nodes[edge]);
         }
         assert!(writer.wait().unwrap().success(), "the {way} client failed");
     }

@@ -14,6 +14,7 @@ mod copies;
 mod damaged_store;
 mod dev;
 mod differences;
+mod direct;
 mod erasures;
 mod evacuation;
 mod exports;

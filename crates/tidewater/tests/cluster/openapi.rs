@@ -54,6 +54,8 @@ fn every_route_is_described_and_every_description_is_served() {
     // The gateway serves a database's own paths without a table of routes.
     let of_sync = Vec::from_iter(described.keys().filter(|it| it.starts_with("/db/")).cloned());
     described.retain(|path, _| !of_sync.contains(path));
+    assert!(described.remove(tidewater_direct::PATH).is_some());
+    assert_eq!(client.get(tidewater_direct::PATH).unwrap_err().status, 400);
     routed(&repository().join("crates"), &mut paths);
     assert_eq!(described.keys().cloned().collect::<BTreeSet<_>>(), paths);
 

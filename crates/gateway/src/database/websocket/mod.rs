@@ -17,13 +17,13 @@ use crate::headers::Headers;
 use crate::parsing;
 use crate::seats::Seat;
 use crate::unsent::{COUNTED_BYTES, Unsent, is_worth_counting, uncounted_bytes};
-use axum::body::Body;
+use crate::upgrade;
 use axum::response::Response;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
-use hyper::header::{HeaderValue, SEC_WEBSOCKET_PROTOCOL, UPGRADE};
+use hyper::header::{HeaderValue, SEC_WEBSOCKET_PROTOCOL};
 use hyper::{HeaderMap, Request};
 use std::mem::{replace, take};
 use std::pin::pin;
@@ -36,7 +36,6 @@ use tidewater_model::limits::TRANSACTION_IDLE_TIME;
 use tidewater_model::sql::{Access, SqlReply, SqlRequest};
 use tidewater_model::{Code, Result};
 use tokio::time::{Instant, sleep, timeout};
-use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use wire::{Ended, Wire};
 
 /// How long a call may run on once its client has gone. Most end by then, and their replies name
@@ -54,10 +53,6 @@ const HEARING_TIME: Duration = Duration::from_secs(3);
 /// which comes after that message, but no longer than this.
 const CLOSING_TIME: Duration = Duration::from_secs(1);
 
-pub fn is_requested(headers: &HeaderMap) -> bool {
-    headers.get(UPGRADE).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"websocket"))
-}
-
 pub fn accept(
     databases: Arc<Databases>,
     request: Request<RequestBody>,
@@ -65,16 +60,14 @@ pub fn accept(
     forward: Forward,
     seat: Arc<Seat>,
 ) -> Result<Response> {
-    let mut response = create_response_with_body(&request, Body::empty).map_err(|error| {
-        Code::BadRequest.error(format!("this is not a valid WebSocket handshake: {error}"))
-    })?;
+    let mut response = upgrade::to_websocket(&request)?;
     let protocol = subprotocol(request.headers())?;
     let resends = protocol == Some(resending::SUBPROTOCOL);
     if let Some(protocol) = protocol {
         response.headers_mut().insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(protocol));
     }
     let header_token = Headers::from(request.headers()).bearer().map(Arc::from);
-    tidewater_threads::spawn_movable(async move {
+    tokio::spawn(async move {
         let Ok(upgraded) = hyper::upgrade::on(request).await else { return };
         let wire = Wire::new(upgraded, databases.admission.hold(NO_DATABASE)).await;
         let route =
@@ -101,9 +94,7 @@ pub fn accept(
 
 /// A client that names none speaks version 1.
 fn subprotocol(headers: &HeaderMap) -> Result<Option<&'static str>> {
-    let lists = headers.get_all(SEC_WEBSOCKET_PROTOCOL).iter();
-    let offered: Vec<_> =
-        lists.flat_map(|list| list.to_str().unwrap_or("").split(',')).map(str::trim).collect();
+    let offered = upgrade::subprotocols(headers);
     match SUBPROTOCOLS.into_iter().find(|ours| offered.contains(ours)) {
         None if !offered.is_empty() => Err(Code::BadRequest
             .error(format!("offer one of the subprotocols {}", SUBPROTOCOLS.join(", ")))),
@@ -136,7 +127,7 @@ impl Route {
         let admitted = self.databases.admission.admit(&self.target.name)?;
         let mut reply = self
             .databases
-            .run(&admitted, &self.target, &rights, self.forward, request)
+            .run(&admitted, &self.target, &rights, self.forward, request, None)
             .await?
             .reply;
         if may_only_read {

@@ -58,6 +58,10 @@ pub fn recognise(input: &[u8]) -> Result<Plain<'_>, NotPlain> {
     Ok(Plain { path, headers, body: input.get(start..bytes).ok_or(NotPlain::Partial)?, bytes })
 }
 
+pub fn may_be_plain(input: &[u8]) -> bool {
+    !input.is_empty() && !matches!(recognise(input), Err(NotPlain::Other))
+}
+
 fn decimal(digits: &[u8]) -> Option<usize> {
     let is_number = (1..=6).contains(&digits.len()) && digits.iter().all(u8::is_ascii_digit);
     is_number.then(|| digits.iter().fold(0, |sum, digit| 10 * sum + usize::from(digit - b'0')))

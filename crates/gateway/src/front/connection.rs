@@ -1,0 +1,225 @@
+//! One client's connection on the loop, whichever protocol it speaks: when it is read, how much it may
+//! send in a turn, and how it ends.
+
+use super::calls::Calls;
+use super::direct::Direct;
+use super::entrance::Arrival;
+use super::http1::Http1;
+use crate::database::Reply;
+use crate::listener::WRITE_STALL_TIME;
+use crate::seats::Seat;
+use bytes::BytesMut;
+use std::io;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::{Duration, Instant};
+use tidewater_model::Result;
+use tidewater_reactor::{FrontCall, Ready, Received, Sockets, Wire};
+
+/// How many pieces of large replies one connection may send in a turn.
+const PIECES_IN_A_TURN: usize = 4;
+
+/// One connection's go at bringing requests.
+pub struct Turn<'a> {
+    pub slot: usize,
+    pub calls: &'a mut Calls,
+    pub home_calls: &'a mut Vec<FrontCall>,
+    pub now: Instant,
+    pub requests_left: usize,
+}
+
+/// Why a protocol has stopped taking requests.
+pub enum Wants {
+    Input,
+    AnotherTurn,
+    /// Replies must leave first.
+    Room,
+}
+
+/// All but `Drop` come once everything has been sent.
+#[derive(Clone, Copy, PartialEq)]
+pub enum End {
+    Drop,
+    Close,
+    /// Closes in [stages](crate::parting), as the client may still be sending.
+    HearOut,
+    ToHyper,
+}
+
+impl From<io::Error> for End {
+    fn from(error: io::Error) -> Self {
+        tracing::debug!(%error, "a client's connection failed");
+        Self::Drop
+    }
+}
+
+/// A connection, as its protocol sees it.
+pub struct Line {
+    pub wire: Wire,
+    pub seat: Arc<Seat>,
+    /// Brings another turn at sending.
+    pub waker: Waker,
+}
+
+pub trait Protocol: Send {
+    /// Starts the requests that have arrived whole.
+    fn take_requests(&mut self, line: &mut Line, turn: &mut Turn<'_>) -> Result<Wants, End>;
+
+    fn has_room(&self, line: &Line, calls: &Calls) -> bool;
+
+    /// Whether a client that will send no more has thereby called off the requests that are still unread.
+    fn ends_at_hang_up(&self) -> bool;
+
+    fn reply(&mut self, line: &mut Line, id: u32, reply: Result<Reply>, now: Instant);
+
+    /// Whether [`Protocol::gather`] or [`Protocol::add_piece`] may have anything to add.
+    fn has_unsent(&self) -> bool;
+
+    /// Adds the turn's small replies to the wire.
+    fn gather(&mut self, _: &mut Line) {}
+
+    /// Adds a piece of a large reply to the wire, and says whether there was one.
+    fn add_piece(&mut self, line: &mut Line) -> Result<bool, End>;
+
+    /// Comes after each turn's sending.
+    fn after_sending(&mut self, line: &mut Line, now: Instant) -> Result<(), End>;
+
+    fn check_times(&mut self, line: &mut Line, now: Instant, idle: Duration) -> Result<(), End>;
+
+    /// Calls off its requests, and drops the replies that it has not sent.
+    fn forsake(&mut self, calls: &mut Calls);
+}
+
+pub struct Connection {
+    line: Line,
+    protocol: Box<dyn Protocol>,
+    /// Whether it is in the front door's lists.
+    pub will_read: bool,
+    pub will_send: bool,
+    wants_room: bool,
+    has_hung_up: bool,
+    /// Since when its client has left the socket full.
+    stalled_since: Option<Instant>,
+    end: Option<End>,
+}
+
+impl Connection {
+    pub fn adopt(
+        Arrival { parts: (socket, tls, unread), seat, address }: Arrival,
+        place: (&Sockets, usize),
+        waker: Waker,
+        now: Instant,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            line: Line { wire: Wire::adopt(socket, tls, &unread, place)?, seat, waker },
+            protocol: match address {
+                Some(address) => Box::new(Direct::new(address, now)),
+                None => Box::new(Http1::new(now)),
+            },
+            will_read: false,
+            will_send: false,
+            wants_room: false,
+            has_hung_up: false,
+            stalled_since: None,
+            end: None,
+        })
+    }
+
+    pub fn into_wire(self) -> (Wire, Arc<Seat>) {
+        (self.line.wire, self.line.seat)
+    }
+
+    pub fn note(&mut self, ready: Ready) {
+        self.line.wire.note(ready);
+        self.has_hung_up |= ready.has_ended;
+    }
+
+    /// Reads its socket at most once, and says whether it has more to bring.
+    pub fn read(&mut self, turn: &mut Turn<'_>, scratch: &mut [u8]) -> bool {
+        self.end.is_none()
+            && self.try_to_read(turn, scratch).unwrap_or_else(|end| self.finish(end, turn.calls))
+    }
+
+    fn try_to_read(&mut self, turn: &mut Turn<'_>, scratch: &mut [u8]) -> Result<bool, End> {
+        let mut received = None;
+        loop {
+            let wants = self.protocol.take_requests(&mut self.line, turn)?;
+            self.wants_room = matches!(wants, Wants::Room);
+            match (wants, received) {
+                (Wants::AnotherTurn, _) => return Ok(true),
+                (Wants::Room, _) if self.has_hung_up && self.protocol.ends_at_hang_up() => {
+                    return Err(End::Drop);
+                }
+                (Wants::Room, _) => return Ok(false),
+                // A client that hangs up calls off its requests.
+                (Wants::Input, Some(Received::End)) => return Err(End::Close),
+                (Wants::Input, Some(received)) => return Ok(received == Received::Some),
+                (Wants::Input, None) => received = Some(self.line.wire.receive(scratch)?),
+            }
+        }
+    }
+
+    pub fn may_go_on_reading(&self, calls: &Calls) -> bool {
+        self.wants_room && self.end.is_none() && self.protocol.has_room(&self.line, calls)
+    }
+
+    pub fn reply(&mut self, id: u32, reply: Result<Reply>, now: Instant) {
+        self.protocol.reply(&mut self.line, id, reply, now);
+    }
+
+    /// Whether [`Connection::send`] has anything to do.
+    pub fn has_unsent(&self) -> bool {
+        self.end.is_some() || !self.line.wire.is_flushed() || self.protocol.has_unsent()
+    }
+
+    /// Says whether it could send more at once.
+    pub fn send(&mut self, calls: &mut Calls, now: Instant) -> bool {
+        self.end != Some(End::Drop)
+            && self.try_to_send(now).unwrap_or_else(|end| self.finish(end, calls))
+    }
+
+    fn try_to_send(&mut self, now: Instant) -> Result<bool, End> {
+        let (line, mut pieces) = (&mut self.line, 0);
+        self.protocol.gather(line);
+        let mut sent = line.wire.flush()?;
+        while pieces < PIECES_IN_A_TURN
+            && line.wire.is_flushed()
+            && self.protocol.add_piece(line)?
+        {
+            sent += line.wire.flush()?;
+            pieces += 1;
+        }
+        let is_flushed = line.wire.is_flushed();
+        let since = self.stalled_since.filter(|_| sent == 0).unwrap_or(now);
+        self.stalled_since = (!is_flushed).then_some(since);
+        if self.end.is_none() {
+            self.protocol.after_sending(line, now)?;
+        }
+        Ok(is_flushed && pieces == PIECES_IN_A_TURN)
+    }
+
+    pub fn sweep(&mut self, calls: &mut Calls, now: Instant, idle_time: Duration) {
+        let checked = match self.stalled_since {
+            Some(since) if now > since + WRITE_STALL_TIME => Err(End::Drop),
+            _ if self.end.is_some() => Ok(()),
+            _ => self.protocol.check_times(&mut self.line, now, idle_time),
+        };
+        if let Err(end) = checked {
+            self.finish(end, calls);
+        }
+        // An idle connection keeps no buffers, and a busy one none that a burst has grown.
+        let Wire { input, output, .. } = &mut self.line.wire;
+        [input, output].into_iter().filter(|it| it.is_empty()).for_each(|it| *it = BytesMut::new());
+    }
+
+    /// Returns `false`, as there is no more to read or to send.
+    fn finish(&mut self, end: End, calls: &mut Calls) -> bool {
+        self.protocol.forsake(calls);
+        self.end = Some(end);
+        false
+    }
+
+    pub fn has_ended(&self) -> Option<End> {
+        self.end.filter(|end| *end == End::Drop || self.line.wire.is_flushed())
+    }
+}

@@ -1,0 +1,254 @@
+//! A client's connection while a task has it, and how it passes to an edge's loop and back.
+
+use crate::handshake::Tls;
+use crate::listener::WRITE_STALL_TIME;
+use crate::seats::Seat;
+use bytes::{Buf, BytesMut};
+use socket2::SockRef;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Sleep, sleep};
+use tokio_rustls::rustls;
+use tokio_rustls::server::TlsStream;
+
+const READ_AHEAD_BYTES: usize = 2 << 10;
+const UNSENT_BYTES: u32 = 32 << 10;
+
+/// A connection that nobody is watching: its socket, its TLS, and what has been decrypted and not used.
+pub type Parts = (std::net::TcpStream, Option<rustls::Connection>, BytesMut);
+
+/// Once it is asked for, any end of the connection but a shutdown reaches the client as a reset,
+/// even the death of the process. It takes effect at the next write.
+#[derive(Clone, Default)]
+pub struct AbruptEnd(Arc<AtomicBool>);
+
+/// Bounds what the kernel keeps for a client that has stopped reading, from the next write on.
+///
+/// It would take 3 MB for each connection, which thousands of streams must not. Bytes that are on their
+/// way don't count, so a long link is as fast as before.
+#[derive(Clone, Default)]
+pub struct UnsentLimit(Arc<AtomicBool>);
+
+impl AbruptEnd {
+    pub fn ask_for(&self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+impl UnsentLimit {
+    pub fn ask_for(&self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+/// A TCP connection whose writes fail once its client has read nothing for [`WRITE_STALL_TIME`].
+pub struct ClientSocket {
+    tcp: TcpStream,
+    abrupt_end: AbruptEnd,
+    /// Whether closing it would reset the connection.
+    resets: bool,
+    /// Until it has been applied.
+    unsent_limit: Option<UnsentLimit>,
+    stall: Option<Pin<Box<Sleep>>>,
+}
+
+impl ClientSocket {
+    pub fn new(tcp: TcpStream, seat: Option<&Seat>) -> Self {
+        let unsent_limit = seat.map(|seat| seat.unsent_limit.clone());
+        Self { tcp, abrupt_end: AbruptEnd::default(), resets: false, unsent_limit, stall: None }
+    }
+
+    fn reset_on_close(&mut self, resets: bool) -> io::Result<()> {
+        if resets != self.resets {
+            SockRef::from(&self.tcp).set_linger(resets.then_some(Duration::ZERO))?;
+            self.resets = resets;
+        }
+        Ok(())
+    }
+
+    fn poll_send(
+        &mut self,
+        cx: &mut Context<'_>,
+        send: impl FnOnce(Pin<&mut TcpStream>, &mut Context<'_>) -> Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        self.reset_on_close(self.abrupt_end.0.load(Relaxed))?;
+        if self.unsent_limit.take_if(|limit| limit.0.load(Relaxed)).is_some() {
+            let _ = SockRef::from(&self.tcp).set_tcp_notsent_lowat(UNSENT_BYTES);
+        }
+        if let Poll::Ready(sent) = send(Pin::new(&mut self.tcp), cx) {
+            self.stall = None;
+            return Poll::Ready(sent);
+        }
+        let stall = self.stall.get_or_insert_with(|| Box::pin(sleep(WRITE_STALL_TIME)));
+        ready!(stall.as_mut().poll(cx));
+        Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
+    }
+}
+
+impl AsyncRead for ClientSocket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.tcp).poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for ClientSocket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_send(cx, |tcp, cx| tcp.poll_write(cx, bytes))
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_send(cx, |tcp, cx| tcp.poll_write_vectored(cx, slices))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.reset_on_close(false)?;
+        Pin::new(&mut self.tcp).poll_shutdown(cx)
+    }
+}
+
+/// A client's connection, with or without TLS.
+pub struct Stream {
+    /// What has been looked at, and is still to be read.
+    pub unread: BytesMut,
+    link: Link,
+}
+
+enum Link {
+    Plain(ClientSocket),
+    Secure(Box<TlsStream<ClientSocket>>),
+}
+
+trait Io: AsyncRead + AsyncWrite + Unpin + Send {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Io for T {}
+
+impl Link {
+    fn io(&mut self) -> Pin<&mut dyn Io> {
+        match self {
+            Self::Plain(socket) => Pin::new(socket),
+            Self::Secure(socket) => Pin::new(&mut **socket),
+        }
+    }
+}
+
+impl Stream {
+    pub fn plain(socket: ClientSocket) -> Self {
+        Self { unread: BytesMut::new(), link: Link::Plain(socket) }
+    }
+
+    pub fn secure(socket: TlsStream<ClientSocket>) -> Self {
+        Self { unread: BytesMut::new(), link: Link::Secure(Box::new(socket)) }
+    }
+
+    pub fn abrupt_end(&self) -> AbruptEnd {
+        match &self.link {
+            Link::Plain(socket) => socket.abrupt_end.clone(),
+            Link::Secure(socket) => socket.get_ref().0.abrupt_end.clone(),
+        }
+    }
+
+    /// Adds to [`Stream::unread`], and returns how much.
+    pub async fn read_ahead(&mut self) -> io::Result<usize> {
+        self.unread.reserve(READ_AHEAD_BYTES);
+        self.link.io().read_buf(&mut self.unread).await
+    }
+
+    pub fn into_parts(self) -> io::Result<Parts> {
+        let (socket, session) = match self.link {
+            Link::Plain(socket) => (socket, None),
+            Link::Secure(secure) => {
+                let (socket, session) = secure.into_inner();
+                (socket, Some(session.into()))
+            }
+        };
+        Ok((socket.tcp.into_std()?, session, self.unread))
+    }
+
+    pub async fn from_parts(parts: Parts, tls: Option<&Tls>, seat: &Seat) -> io::Result<Self> {
+        let (socket, session, unread) = parts;
+        let socket = ClientSocket::new(TcpStream::from_std(socket)?, Some(seat));
+        let stream = match session.zip(tls) {
+            None => Self::plain(socket),
+            Some((rustls::Connection::Server(session), tls)) => {
+                Self::secure(tls.resume(socket, session).await?)
+            }
+            Some(_) => unreachable!("a client's connection was accepted here"),
+        };
+        Ok(Self { unread, ..stream })
+    }
+}
+
+impl AsyncRead for Stream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.unread.is_empty() {
+            return self.link.io().poll_read(cx, buffer);
+        }
+        let count = self.unread.len().min(buffer.remaining());
+        buffer.put_slice(&self.unread[..count]);
+        self.unread.advance(count);
+        if self.unread.is_empty() {
+            self.unread = BytesMut::new();
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Stream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.link.io().poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.link.io().poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.link.io().poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.link.io().poll_shutdown(cx)
+    }
+}
