@@ -15,7 +15,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tidewater_model::limits::REQUEST_BYTES;
 use tidewater_model::{Code, Error, Result};
-use tokio::time::timeout;
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 pub const STALL_TIME: Duration = Duration::from_secs(10);
 const WHOLE_TIME: Duration = Duration::from_secs(120);
@@ -31,15 +31,30 @@ pub struct RequestBody {
     rest: Option<Either<Incoming, StreamBody>>,
     /// All of it once it has been read, or else its start.
     seen: Bytes,
+    /// Set while its reader waits for its next piece.
+    pause: Option<Pause>,
+    /// Whether it has had to wait for other bodies on its connection.
+    has_queued: bool,
+}
+
+struct Pause {
+    began: Instant,
+    alarm: Pin<Box<Sleep>>,
+    /// What its connection had brought of all bodies when the alarm was set.
+    bytes_of_all: u64,
 }
 
 impl RequestBody {
     pub fn new(body: Incoming) -> Self {
-        Self { rest: Some(Either::Left(body)), seen: Bytes::new() }
+        Self::of(Either::Left(body))
     }
 
     pub fn of_stream(body: StreamBody) -> Self {
-        Self { rest: Some(Either::Right(body)), seen: Bytes::new() }
+        Self::of(Either::Right(body))
+    }
+
+    fn of(body: Either<Incoming, StreamBody>) -> Self {
+        Self { rest: Some(body), seen: Bytes::new(), pause: None, has_queued: false }
     }
 
     /// All of it, counted against `held`.
@@ -55,9 +70,7 @@ impl RequestBody {
         }
         let rest = async {
             let mut whole = Vec::from(first);
-            while let Some(piece) =
-                timeout(STALL_TIME, self.next_piece(held)).await.map_err(|_| too_slow())??
-            {
+            while let Some(piece) = self.next_piece(held).await? {
                 if whole.len() >= RESERVE_AFTER_BYTES {
                     whole.reserve(piece.len() + self.size_hint().lower() as usize);
                 }
@@ -66,7 +79,41 @@ impl RequestBody {
             self.seen = whole.into();
             Ok(self.seen.clone())
         };
-        Box::pin(timeout(WHOLE_TIME, rest)).await.map_err(|_| too_slow())?
+        let read = Box::pin(timeout(WHOLE_TIME, rest)).await;
+        read.map_err(|_| self.too_slow())?
+    }
+
+    /// Ends once a pause has been too long. An HTTP/2 client may send its bodies one after another, so
+    /// a body has not stalled while its connection brings others.
+    fn poll_stall(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let bytes_of_all = match &self.rest {
+            Some(Either::Right(stream)) => stream.bytes_of_all_bodies(),
+            _ => 0,
+        };
+        let pause = self.pause.get_or_insert_with(|| Pause {
+            began: Instant::now(),
+            alarm: Box::pin(sleep(STALL_TIME)),
+            bytes_of_all,
+        });
+        loop {
+            ready!(pause.alarm.as_mut().poll(cx));
+            if pause.bytes_of_all == bytes_of_all || pause.began.elapsed() >= WHOLE_TIME {
+                self.pause = None;
+                return Poll::Ready(());
+            }
+            (pause.bytes_of_all, self.has_queued) = (bytes_of_all, true);
+            pause.alarm.as_mut().reset(Instant::now() + STALL_TIME);
+        }
+    }
+
+    fn too_slow(&self) -> Error {
+        match self.has_queued {
+            false => Code::BadRequest.error("the request's body came too slowly: send it again"),
+            true => Code::Unavailable.error(
+                "the request's body waited too long behind others on its connection, and nothing \
+                 ran: send fewer at once",
+            ),
+        }
     }
 
     /// For a request that is refused: all of its body if that has been read, or else its start.
@@ -93,8 +140,11 @@ impl RequestBody {
 
     async fn next_piece(&mut self, held: &mut Held<'_>) -> Result<Option<Bytes>> {
         let Some(frame) = self.frame().await else { return Ok(None) };
-        let frame = frame.map_err(|error| {
-            Code::BadRequest.error(format!("the request's body was cut short: {error}"))
+        let frame = frame.map_err(|error| match error.downcast::<Error>() {
+            Ok(error) => *error,
+            Err(error) => {
+                Code::BadRequest.error(format!("the request's body was cut short: {error}"))
+            }
         })?;
         let piece = frame.into_data().unwrap_or_default();
         self.note_start(&piece);
@@ -115,7 +165,10 @@ impl Body for RequestBody {
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, BoxError>>> {
         let Some(body) = &mut self.rest else { return Poll::Ready(None) };
-        let frame = ready!(Pin::new(body).poll_frame(cx));
+        let Poll::Ready(frame) = Pin::new(body).poll_frame(cx) else {
+            return self.poll_stall(cx).map(|()| Some(Err(self.too_slow().into())));
+        };
+        self.pause = None;
         self.rest.take_if(|_| !matches!(frame, Some(Ok(_))));
         Poll::Ready(frame)
     }
@@ -145,8 +198,4 @@ pub fn too_large() -> Error {
          client splits its pushes by `pushOperationsThreshold`",
         REQUEST_BYTES >> 20
     ))
-}
-
-fn too_slow() -> Error {
-    Code::BadRequest.error("the request's body came too slowly: send it again")
 }

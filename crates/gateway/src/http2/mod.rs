@@ -95,6 +95,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         if ended.is_none() && (self.frames.has_streams() || self.socket.has_unsent()) {
             ended = self.run_until_idle_for(crate::body::STALL_TIME).await;
         }
+        if ended.is_none() {
+            // `h2` names the last stream only once the client has answered a ping, and this one has not.
+            self.frames.abrupt_shutdown(h2::Reason::NO_ERROR);
+            ended = self.run_until_idle_for(PARTING_TIME).await;
+        }
         ended.transpose()?;
         if self.last_busy.is_some_and(|at| at.elapsed() < WRITE_STALL_TIME) {
             timeout(PARTING_TIME, self.socket.shutdown()).await??;

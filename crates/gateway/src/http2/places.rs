@@ -6,7 +6,7 @@
 use crate::door::Door;
 use crate::seats::Seat;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 /// A connection may always have this many, so that no client's streams shut another out.
 const OWN_STREAMS: usize = 16;
@@ -21,6 +21,8 @@ pub struct Places {
     pub seat: Option<Arc<Seat>>,
     /// The bytes of replies that the connection has been handed, and has not yet written.
     pub backlog: Arc<AtomicUsize>,
+    /// How much of its requests' bodies has been read.
+    pub body_bytes: AtomicU64,
     taken: AtomicUsize,
 }
 
@@ -31,7 +33,8 @@ pub struct Place {
 
 impl Places {
     pub fn new(door: Arc<Door>, seat: Option<Arc<Seat>>) -> Arc<Self> {
-        Arc::new(Self { door, seat, backlog: Arc::default(), taken: AtomicUsize::new(0) })
+        let (backlog, body_bytes, taken) = Default::default();
+        Arc::new(Self { door, seat, backlog, body_bytes, taken })
     }
 
     pub fn take(self: &Arc<Self>) -> Option<Arc<Place>> {

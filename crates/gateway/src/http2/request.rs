@@ -16,6 +16,7 @@ use hyper::{Method, Request, StatusCode, Uri, Version};
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 
 /// A body that has come in more frames than this is read as one that is still arriving.
@@ -74,13 +75,17 @@ pub struct StreamBody {
     /// What its `Content-Length` says is still to be handed on.
     left: Option<u64>,
     /// A refused body is read to its end after the reply has left.
-    _place: Arc<Place>,
+    place: Arc<Place>,
 }
 
 impl StreamBody {
     fn new(head: &Parts, stream: RecvStream, place: Arc<Place>) -> Self {
         let left = head.headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
-        Self { stream, ahead: Bytes::new(), left, _place: place }
+        Self { stream, ahead: Bytes::new(), left, place }
+    }
+
+    pub fn bytes_of_all_bodies(&self) -> u64 {
+        self.place.among.body_bytes.load(Relaxed)
     }
 
     /// Whether all of it is in `ahead` now. An error stays in the stream for the next reader.
@@ -104,6 +109,7 @@ impl StreamBody {
         let piece = ready!(self.stream.poll_data(cx));
         if let Some(Ok(piece)) = &piece {
             let _ = self.stream.flow_control().release_capacity(piece.len());
+            self.place.among.body_bytes.fetch_add(piece.len() as u64, Relaxed);
         }
         Poll::Ready(piece)
     }
