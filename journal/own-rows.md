@@ -36,3 +36,9 @@ a parent that the transaction inserts later, and a row counts as the user's if i
 
 SQLite's comparisons gave three ways to another user's rows, each closed by a rule. `NOCASE` makes `ann` match `ANN`, so owners are compared as bytes. A column of
 integers stores the user `007` as the user `7`, so that write is rejected. A parent's key `'07'` equals a child's integer 7, so both must have one affinity.
+
+## What a tester found
+
+All of it came from releases. A read at an earlier version doesn't upgrade a quiet database, so pulls went on under rules that a release had tightened. A user's call now makes a read of
+no version first. An older phone joined parents by its own version's key, which after a change of type or collation matched another user's parent, so such a phone is now refused. The same
+change of type let any older phone delete two rows by one key, since we had compared keys only by their columns and collations. And a dropped table's rule could not be taken back.

@@ -61,7 +61,7 @@ pub use publish::{
 pub use report::{Outlook, outlooks};
 pub use retyping::{generating_clauses, hidden_columns, retyped_columns, retyped_columns_in};
 pub use rollout::not_rolled_out;
-pub use sync_rules::{SyncRule, SyncRules, sync_rules};
+pub use sync_rules::{OwnerStep, SyncRule, SyncRules, sync_rules};
 pub use tidewater_sqlite::giving_stored;
 pub use time_units::{TimeUnit, time_units};
 pub use upgrade::{

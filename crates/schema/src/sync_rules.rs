@@ -47,11 +47,12 @@ pub fn sync_rules(version: &AppVersion) -> Result<SyncRules> {
 pub(crate) fn after(
     earlier: Option<Since<4, SyncRules>>,
     sql: &str,
-    schema: &Schema,
+    (schema, live): (&Schema, &[&Schema]),
     in_force: ClusterVersion,
 ) -> Result<Option<Since<4, SyncRules>>, Mistake> {
     let stated = (PRAGMA, sql, in_force);
-    let all = settings::after(earlier, stated, |rules: &mut SyncRules, it| rules.set(it, schema))?;
+    let all =
+        settings::after(earlier, stated, |rules: &mut SyncRules, it| rules.set(it, schema, live))?;
     let rules = all.clone().map(Since::into_inner).unwrap_or_default();
     for table in &schema.tables {
         rules.way_to_owner(schema, table).map_err(|why| {
@@ -63,7 +64,15 @@ pub(crate) fn after(
 }
 
 impl SyncRules {
-    fn set(&mut self, words: &Tokens<'_>, schema: &Schema) -> Result<(), String> {
+    fn set(&mut self, words: &Tokens<'_>, schema: &Schema, live: &[&Schema]) -> Result<(), String> {
+        if words.all().len() == 2 && words.is(1, "none") {
+            // Earlier versions may still have a table that has been dropped.
+            let mut schemas = live.iter().copied().chain([schema]).rev();
+            if let Some(table) = schemas.find_map(|it| it.table_named(&words.name(0))) {
+                self.0.remove(&table.id);
+                return Ok(());
+            }
+        }
         let table = |at| {
             let found = schema.table_named(&words.name(at)).filter(|it| !it.shadow);
             let absent =
@@ -72,13 +81,11 @@ impl SyncRules {
         };
         let column = || column_named(schema, &words.name(0), &words.name(2)).map(|it| it.1.id);
         let rule = match words.all().len() {
-            2 if words.is(1, "none") => None,
-            2 if words.is(1, "whole") => Some(SyncRule::Whole),
-            2 if words.is(1, "read_only") => Some(SyncRule::ReadOnly),
-            3 if words.is(1, "by") => Some(SyncRule::ByOwner(column()?)),
-            5 if words.is(1, "by") && words.is(3, "in") => {
-                Some(SyncRule::ByParent(column()?, table(4)?))
-            }
+            2 if words.is(1, "none") => return table(0).map(drop),
+            2 if words.is(1, "whole") => SyncRule::Whole,
+            2 if words.is(1, "read_only") => SyncRule::ReadOnly,
+            3 if words.is(1, "by") => SyncRule::ByOwner(column()?),
+            5 if words.is(1, "by") && words.is(3, "in") => SyncRule::ByParent(column()?, table(4)?),
             _ => {
                 return Err(format!(
                     "write PRAGMA {PRAGMA} = 'TABLE by COLUMN', 'TABLE by COLUMN in PARENT', \
@@ -86,10 +93,7 @@ impl SyncRules {
                 ));
             }
         };
-        match rule {
-            Some(rule) => self.0.insert(table(0)?, rule),
-            None => self.0.remove(&table(0)?),
-        };
+        self.0.insert(table(0)?, rule);
         Ok(())
     }
 
@@ -139,7 +143,7 @@ impl SyncRules {
 }
 
 impl<'a> OwnerStep<'a> {
-    fn new(table: &'a Table, column: ColumnId) -> Option<Self> {
+    pub fn new(table: &'a Table, column: ColumnId) -> Option<Self> {
         let column = table.columns.iter().find(|it| it.id == column)?;
         let is_strict = TableDefinition::new(&Tokens::new(&table.sql)).strict;
         Some(Self { table, column, affinity: Affinity::of(&column.declared_type, is_strict) })

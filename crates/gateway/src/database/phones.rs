@@ -42,6 +42,10 @@ impl Route {
     async fn into_caller(self, user: Option<Arc<str>>) -> Result<Caller> {
         let (name, version) = (Arc::from(&*self.target.name), self.target.version);
         let read = SqlRequest::single(Statement::new("SELECT 1", Vec::new()));
+        // A read of an earlier version leaves the database as it is, and so under its former rules.
+        if user.is_some() && version.is_some() {
+            self.run(None, read.clone()).await?;
+        }
         let mut answer = self.run(None, SqlRequest { version, ..read }).await?;
         answer.reply.results.remove(0)?;
         let (db, route) = (answer.db.expect("it ran at a home"), Arc::new(self));

@@ -200,7 +200,12 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
         cluster_version: migration.cluster_version,
         abandoned: None,
         time_units: crate::time_units::after(time_units, &sql, &schema, migration.cluster_version)?,
-        sync_rules: crate::sync_rules::after(sync_rules, &sql, &schema, migration.cluster_version)?,
+        sync_rules: crate::sync_rules::after(
+            sync_rules,
+            &sql,
+            (&schema, &live),
+            migration.cluster_version,
+        )?,
     };
 
     let mut made = AppVersion {

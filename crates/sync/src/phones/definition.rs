@@ -5,6 +5,7 @@
 
 use tidewater_model::ColumnId;
 use tidewater_model::schema::Table;
+use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::definition::{ClauseKind, ColumnDefinition, TableDefinition};
 use tidewater_schema::sql::tokens::Span;
 use tidewater_schema::sql::{Tokens, commas, quote};
@@ -14,6 +15,7 @@ use tidewater_schema::sql::{Tokens, commas, quote};
 pub struct PrimaryKey {
     columns: Vec<ColumnId>,
     collations: Vec<String>,
+    affinities: Vec<Affinity>,
     pub is_rowid: bool,
 }
 
@@ -33,6 +35,10 @@ impl PrimaryKey {
         Self {
             columns: table.primary_key.clone(),
             collations: collations.map(|it| it.to_ascii_lowercase()).collect(),
+            affinities: in_key
+                .iter()
+                .map(|it| Affinity::of(&it.0.declared_type, definition.strict))
+                .collect(),
             is_rowid: !table.without_rowid
                 && matches!(in_key[..], [(column, declared)]
                     if column.declared_type.eq_ignore_ascii_case("INTEGER") && !descends(declared)),

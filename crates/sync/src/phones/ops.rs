@@ -2,7 +2,8 @@
 
 use super::definition::{key_test, read_only, resolves_conflicts};
 use super::marks::{Reason, Rejection};
-use super::permits::{Permit, Permits};
+use super::owner::Ruling;
+use super::permits::{Permit, Permits, not_shared};
 use super::schema::is_synced;
 use super::values::Sent;
 use serde::Deserialize;
@@ -11,8 +12,8 @@ use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Schema, Table};
 use tidewater_model::sql::Statement;
 use tidewater_model::{ColumnId, Result, TableId, Value};
+use tidewater_schema::LaterReleases;
 use tidewater_schema::sql::{commas, quote};
-use tidewater_schema::{LaterReleases, SyncRules};
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -41,8 +42,8 @@ pub struct Speller {
     pub own: Arc<Schema>,
     /// It is set if their own version is no longer served.
     pub later: Option<LaterReleases>,
-    /// For a user's token: the user, and the rules of the database's version.
-    pub user: Option<(Arc<str>, SyncRules)>,
+    /// For a user's token: the user, and the rules if the database has an app.
+    pub user: Option<(Arc<str>, Option<Ruling>)>,
     /// For each table that has been met, how it is written or why it can't be.
     pub met: BTreeMap<TableId, Result<Clauses, Rejection>>,
 }
@@ -75,9 +76,10 @@ impl Speller {
             }
         }
         let Some((user, rules)) = &self.user else { return Ok(Ok(statements)) };
-        let no_schema = Schema::default();
-        let schema = self.spoken.as_ref().map_or(&no_schema, |it| &it.schema);
-        let mut permits = Permits::new(user, rules, schema, ops);
+        let Some((rules, spoken)) = rules.as_ref().zip(self.spoken.as_ref()) else {
+            return Ok(if ops.is_empty() { Ok(statements) } else { Err(not_shared()) });
+        };
+        let mut permits = Permits::new(user, rules, &spoken.schema, ops);
         for (place, (it, spelled)) in ops.iter().zip(&mut statements).enumerate() {
             match permits.of(it) {
                 Ok(needed) => spelled.permits = needed,

@@ -24,12 +24,19 @@ pub enum Extent {
     Rows,
 }
 
+impl Extent {
+    /// Of the columns that are read, among those that are sent.
+    fn places(self, table: &FileTable) -> Vec<usize> {
+        if self == Self::Keys { table.key.clone() } else { (0..table.columns.len()).collect() }
+    }
+}
+
 /// The user's rows in one table, at the LSN where the pull ends.
 pub struct Owned {
     /// In JSON.
     keys: HashSet<Vec<u8>>,
     digest: Digest,
-    /// If they were asked for. Each is followed by its key and its rowid.
+    /// If they were asked for. Each is followed by its rowid, if it has one.
     rows: Option<Rows>,
 }
 
@@ -37,8 +44,7 @@ impl Pulling<'_> {
     pub fn ask_for(&self, table: &FileTable, extent: Extent) -> Statement {
         let owner = table.owner.as_ref().expect("only such tables are asked for");
         let user = self.caller.user.as_deref().expect("only a user's tables have owners");
-        let sent = (0..table.columns.len()).filter(|_| extent == Extent::Rows);
-        let columns = sent.chain(table.key.iter().copied()).map(|it| table.name_in_sql(it));
+        let columns = extent.places(table).into_iter().map(|it| table.name_in_sql(it));
         let columns = columns.chain(table.rowid.map(String::from)).map(|it| format!("t0.{it}"));
         let (from, args) = owner.rows_of(&quote(&table.table.name), user);
         Statement::new(format!("SELECT {} {from}", commas(columns)), args.into())
@@ -47,13 +53,16 @@ impl Pulling<'_> {
     /// `rows` answers [`Pulling::ask_for`].
     pub fn owned(&self, table: &FileTable, extent: Extent, rows: Rows) -> Owned {
         let (mut keys, mut digest) = (HashSet::new(), 0);
-        let start = if extent == Extent::Rows { table.columns.len() } else { 0 };
+        let places = extent.places(table);
+        let in_row = |place| places.iter().position(|it| it == place).expect("the key is read");
+        let of_key = Vec::from_iter(table.key.iter().map(in_row));
         for row in Vec::from_iter(rows.values()).chunks(rows.columns.len()) {
-            let key = &row[start..start + table.key.len()];
+            let key = of_key.iter().map(|place| row[*place]);
             // Several rows may have the same key if it has a NULL, so their rowids tell them apart.
-            let key = if key.contains(&ValueRef::Null) { &row[start..] } else { key };
+            let has_null = key.clone().any(|it| it == ValueRef::Null);
+            let rowid = row.get(places.len()).filter(|_| has_null).copied();
             let mut json = Vec::new();
-            write_array(&mut json, key.iter().copied());
+            write_array(&mut json, key.chain(rowid));
             digest ^= self.phones.hash_of_key(&json);
             keys.insert(json);
         }

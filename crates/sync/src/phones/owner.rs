@@ -1,12 +1,32 @@
 //! Finds one user's rows of a table in SQL, by a column that names the user or through parent rows.
 
-use super::definition::key_test;
+use super::definition::{PrimaryKey, key_test};
 use serde::Serialize;
-use tidewater_model::schema::{Schema, Table};
+use std::sync::Arc;
+use tidewater_model::schema::{AppVersion, Schema, Table};
 use tidewater_model::{ColumnId, TableId, Value};
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::quote;
-use tidewater_schema::{SyncRule, SyncRules};
+use tidewater_schema::{OwnerStep, SyncRule, SyncRules, sync_rules};
+
+/// The rules of a database's version. Those of a phone's version would let a user choose the most generous.
+pub struct Ruling {
+    rules: SyncRules,
+    version: Arc<AppVersion>,
+}
+
+impl Ruling {
+    pub fn of(version: Arc<AppVersion>) -> tidewater_model::Result<Self> {
+        Ok(Self { rules: sync_rules(&version)?, version })
+    }
+
+    /// Whether a step of an earlier version compares values as this one does.
+    fn agrees_with(&self, step: &OwnerStep<'_>, is_parent: bool) -> bool {
+        let Some(table) = self.version.schema.table(step.table.id) else { return true };
+        OwnerStep::new(table, step.column.id).is_some_and(|it| it.affinity == step.affinity)
+            && (!is_parent || PrimaryKey::of(table) == PrimaryKey::of(step.table))
+    }
+}
 
 /// What a user's token may do with a table.
 pub enum Share {
@@ -31,9 +51,17 @@ pub struct Ownership {
 
 impl Share {
     /// `schema` is the phone's, and the rules may be a later version's. The error says why they don't fit.
-    pub fn of(rules: &SyncRules, schema: &Schema, table: &Table) -> Result<Self, String> {
+    pub fn of(ruling: &Ruling, schema: &Schema, table: &Table) -> Result<Self, String> {
+        let rules = &ruling.rules;
         let way = rules.way_to_owner(schema, table);
         let way = way.map_err(|why| format!("{why} in this version: update the app"))?;
+        if !way.iter().enumerate().all(|(place, step)| ruling.agrees_with(step, place > 0)) {
+            let why = "a later version has changed a key or a type that says whose its rows are";
+            return Err(format!(
+                "{} is synced by its owner, but {why}: update the app",
+                table.name
+            ));
+        }
         let (Some(first), Some(last)) = (way.first(), way.last()) else {
             return Ok(match rules.0.get(&table.id) {
                 Some(SyncRule::Whole) => Self::Whole,

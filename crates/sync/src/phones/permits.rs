@@ -6,12 +6,11 @@
 use super::definition::key_test;
 use super::marks::{Reason, Rejection};
 use super::ops::{Operation, Verb};
-use super::owner::{Ownership, Share};
+use super::owner::{Ownership, Ruling, Share};
 use std::collections::{BTreeMap, HashSet};
 use tidewater_model::schema::{Schema, Table};
 use tidewater_model::sql::Statement;
 use tidewater_model::{TableId, Value};
-use tidewater_schema::SyncRules;
 use tidewater_schema::sql::quote;
 
 /// A condition in SQL, which must hold just before its operation.
@@ -24,7 +23,7 @@ pub struct Permit {
 /// Judges the operations of one transaction.
 pub struct Permits<'a> {
     user: &'a str,
-    rules: &'a SyncRules,
+    rules: &'a Ruling,
     schema: &'a Schema,
     shares: BTreeMap<TableId, Share>,
     /// The keys that it gives to rows, anywhere in it. Those operations fail if the key is taken.
@@ -34,18 +33,17 @@ pub struct Permits<'a> {
 }
 
 impl<'a> Permits<'a> {
-    pub fn new(user: &'a str, rules: &'a SyncRules, schema: &'a Schema, ops: &[Operation]) -> Self {
+    pub fn new(user: &'a str, rules: &'a Ruling, schema: &'a Schema, ops: &[Operation]) -> Self {
         let given = ops.iter().filter_map(|it| new_key(it, schema.table(it.table)?)).collect();
         Self { user, rules, schema, shares: BTreeMap::new(), given, made: HashSet::new() }
     }
 
     /// Call it for each operation in order, once its form has been checked.
     pub fn of(&mut self, operation: &Operation) -> Result<Vec<Permit>, Rejection> {
-        let refused = || Reason::NotWritable.because("a user's token can't write this table");
-        let table = self.schema.table(operation.table).ok_or_else(refused)?;
+        let table = self.schema.table(operation.table).ok_or_else(not_shared)?;
         let owner = match self.share(table)? {
             Share::Whole => return Ok(Vec::new()),
-            Share::None | Share::ReadOnly => return Err(refused()),
+            Share::None | Share::ReadOnly => return Err(not_shared()),
             Share::Own(owner) => owner.clone(),
         };
         let (key, mut permits) = (Vec::from_iter(operation.key.iter().map(|it| &it.0)), Vec::new());
@@ -92,6 +90,10 @@ impl<'a> Permits<'a> {
         let args = key.iter().copied().cloned().chain(args).collect();
         Statement::new(format!("EXISTS (SELECT 1 {from})"), args)
     }
+}
+
+pub fn not_shared() -> Rejection {
+    Reason::NotWritable.because("a user's token can't write this table")
 }
 
 pub fn not_owned() -> Rejection {

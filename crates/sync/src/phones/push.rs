@@ -5,6 +5,7 @@
 
 use super::marks::{Marks, Reason, Rejection, Seq, Writer};
 use super::ops::{Operation, Spelled, Speller, Verb};
+use super::owner::Ruling;
 use super::permits::not_owned;
 use super::{Caller, Phones, check_count};
 use serde::Deserialize;
@@ -13,7 +14,7 @@ use tidewater_model::schema::{CREATE_SYNC_WRITERS, SYNC_WRITERS};
 use tidewater_model::sql::{Command, Condition, Output, SqlError, SqlRequest, Statement, Step};
 use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{Code, Error, Result, Version};
-use tidewater_schema::{LaterReleases, sync_rules};
+use tidewater_schema::LaterReleases;
 
 /// A node of an earlier one would roll marks back in a restore.
 const MARKS_SINCE: ClusterVersion = ClusterVersion(4);
@@ -153,7 +154,7 @@ impl Phones {
         let stored = [standing.version, standing.newest.0].into_iter().filter(|it| *it > spoken);
         let stored = stored.filter_map(|it| app.version(it)).collect();
         let ruling = app.version(spoken.max(standing.version)).filter(|_| caller.user.is_some());
-        let rules = ruling.map(|it| sync_rules(&it)).transpose()?.unwrap_or_default();
+        let rules = ruling.map(Ruling::of).transpose()?;
         let (spoken, user) = (app.version(spoken), caller.user.clone().map(|it| (it, rules)));
         Ok(Speller { spoken, stored, own, later, user, met: Default::default() })
     }

@@ -2,7 +2,7 @@
 
 use super::Phones;
 use super::definition::{PrimaryKey, for_phone, has_key, key_test, read_only};
-use super::owner::{Ownership, Share};
+use super::owner::{Ownership, Ruling, Share};
 use crate::as_shown;
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tidewater_model::schema::{Column, ObjectKind, Schema, Table, is_sync_table};
 use tidewater_model::{Code, ColumnId, Result, TableId, Version};
 use tidewater_schema::sql::{quote, rowid_name, target};
-use tidewater_schema::{App, own_views_for, retyped_columns_in, sync_rules};
+use tidewater_schema::{App, own_views_for, retyped_columns_in};
 use tidewater_transfer::is_sync_note;
 
 /// Stands for the rowid of a table that has no usable primary key.
@@ -92,8 +92,7 @@ impl FileSchema {
                 .push(index.sql.clone());
         }
         let (mut tables, mut described) = (BTreeMap::new(), Vec::new());
-        // An earlier version's rules would let a user choose the most generous.
-        let rules = newest.as_deref().filter(|_| is_for_user).map(sync_rules).transpose()?;
+        let rules = newest.clone().filter(|_| is_for_user).map(Ruling::of).transpose()?;
         for table in shown.tables.iter().chain(&own.tables).filter(|it| is_synced(it)) {
             let share = rules.as_ref().map_or(Ok(Share::Whole), |it| Share::of(it, &shown, table));
             let (owner, barred) = match share.map_err(|why| Code::Conflict.error(why))? {

@@ -142,7 +142,10 @@ test("a push writes only rows that were the user's and stay so", async () => {
     ["INSERT INTO notes VALUES ('new', 'v2', '')", "INSERT INTO visits VALUES ('v2', 'jb', '')"],
   ])
     assert.deepEqual([statements, await push(...statements)], [statements, ["NOT_OWNED"]]);
-  const taking = ["INSERT INTO visits VALUES ('v', 'jb', '')", "INSERT INTO jobs VALUES ('jb', 'ann', '')"];
+  const taking = [
+    "INSERT INTO visits VALUES ('v', 'jb', '')",
+    "INSERT INTO jobs VALUES ('jb', 'ann', '')",
+  ];
   assert.deepEqual(await push(...taking), ["CONSTRAINT"]);
 
   const childrenFirst = [
@@ -153,7 +156,10 @@ test("a push writes only rows that were the user's and stay so", async () => {
     "INSERT INTO tags VALUES ('shared')",
   ];
   assert.deepEqual(await push(...childrenFirst), []);
-  const handingBack = ["UPDATE jobs SET title = 'done' WHERE id = 'j2'", "UPDATE notes SET title = 'last'"];
+  const handingBack = [
+    "UPDATE jobs SET title = 'done' WHERE id = 'j2'",
+    "UPDATE notes SET title = 'last'",
+  ];
   assert.deepEqual(await push(...handingBack), []);
   assert.deepEqual(await idsOn(ann), ["ja", "na", "va"]);
   assert.deepEqual(await w.office("SELECT title FROM notes WHERE id = 'n2'"), [["last"]]);
@@ -162,7 +168,9 @@ test("a push writes only rows that were the user's and stay so", async () => {
   for (const sql of ["UPDATE jobs SET title = 'late'", "DELETE FROM notes", "DELETE FROM jobs"])
     await ann.execute(sql);
   assert.deepEqual(await rejections(ann), Array(3).fill("NOT_OWNED"));
-  assert.deepEqual(await w.office("SELECT count(*) FROM notes JOIN jobs ON jobs.title = ''"), [[9]]);
+  assert.deepEqual(await w.office("SELECT count(*) FROM notes JOIN jobs ON jobs.title = ''"), [
+    [9],
+  ]);
 });
 
 test("a client that ignores the schema can't write a table that is read-only or not synced", async () => {
@@ -172,7 +180,10 @@ test("a client that ignores the schema can't write a table that is read-only or 
   const call = async (path, token, body) => {
     const request = { method: "POST", headers: { authorization: `Bearer ${token}` } };
     const reply = await fetch(w.url + path, { ...request, body: JSON.stringify(body) });
-    return (await reply.text()).trim().split("\n").map((line) => JSON.parse(line));
+    return (await reply.text())
+      .trim()
+      .split("\n")
+      .map((line) => JSON.parse(line));
   };
   await w.office("CREATE TABLE scratch (id TEXT PRIMARY KEY)");
   const lines = await call("sync/pull", w.authToken, {});
@@ -201,10 +212,10 @@ test("the database's newest rules hold for phones of older versions too", async 
   const ann = await phoneOf(w, "ann");
   await ann.sync();
   await w.publish("ALTER TABLE jobs RENAME tech TO who; PRAGMA sync = 'tags none'");
-  await w.office("SELECT 1");
   await ann.execute("DELETE FROM tags");
-  assert.deepEqual(await rejections(ann), ["NOT_WRITABLE"]);
+  await ann.pull();
   await assert.rejects(ann.rows("SELECT * FROM tags"), /no such table/);
+  assert.deepEqual(await rejections(ann), ["NOT_WRITABLE"]);
   assert.deepEqual(await idsOn(ann), ["ja", "na", "va"]);
 
   await w.publish("ALTER TABLE jobs ADD lead TEXT; PRAGMA sync = 'jobs by lead'");
@@ -214,6 +225,40 @@ test("the database's newest rules hold for phones of older versions too", async 
   await updated.sync();
   assert.deepEqual(await idsOn(updated), ["jb", "nb", "vb"]);
 });
+
+test("a dropped table's rule can be taken back", async () => {
+  const w = await fill(await workspace(SCHEMA));
+  await w.publish("DROP TABLE tags; DROP TABLE prices; PRAGMA sync = 'tags none'");
+  const ann = await phoneOf(w, "ann");
+  await ann.sync();
+  assert.deepEqual(await idsOn(ann, ["prices"]), ["prices-1"]);
+  assert.doesNotMatch(ann.pulled.join(), /tags/);
+});
+
+for (const [before, after, first, second] of [
+  ["INT", "TEXT", "1", "'01'"],
+  ["TEXT COLLATE NOCASE", "TEXT", "'a'", "'A'"],
+]) {
+  test(`once a key of ${before} has become ${after}, an older phone reaches no second row by it`, async () => {
+    const tables = (/** @type {string} */ type, prefix = "") => `
+      CREATE TABLE ${prefix}jobs (id ${type} PRIMARY KEY, tech TEXT);
+      CREATE TABLE ${prefix}visits (id TEXT PRIMARY KEY, job ${type});`;
+    const rules = "PRAGMA sync = 'jobs by tech'; PRAGMA sync = 'visits by job in jobs'";
+    const w = await workspace(tables(before) + rules);
+    await w.office(`INSERT INTO jobs VALUES (${first}, 'ann')`);
+    const [ann, whole] = [await phoneOf(w, "ann"), await w.syncedPhone()];
+    await ann.sync();
+    const rebuild = (/** @type {string} */ it) =>
+      `INSERT INTO new_${it} SELECT * FROM ${it}; DROP TABLE ${it}; ALTER TABLE new_${it} RENAME TO ${it};`;
+    await w.publish(tables(after, "new_") + rebuild("jobs") + rebuild("visits"));
+    await w.office(`INSERT INTO jobs VALUES (${second}, 'bo')`);
+    await w.office(`INSERT INTO visits VALUES ('of-bo', ${second})`);
+    await assert.rejects(ann.sync(), { code: "CONFLICT", message: /update the app/ });
+    await whole.execute("DELETE FROM jobs");
+    assert.deepEqual(await rejections(whole), ["NOT_WRITABLE"]);
+    assert.deepEqual(await w.office("SELECT tech FROM jobs ORDER BY 1"), [["ann"], ["bo"]]);
+  });
+}
 
 for (const seed of [1, 2, 3]) {
   test(`with seed ${seed}, each phone ends with its user's rows, and has seen no others`, async () => {
