@@ -1,7 +1,7 @@
 //! Runs work that blocks or takes long on other threads, without the caller ever waiting.
 //!
 //! Starting a thread takes the kernel's lock on the process's memory map, which busy threads can
-//! hold for longer than an election takes. So a serving thread only queues its work and wakes an idle
+//! hold for longer than an election takes. So a caller only queues its work and wakes an idle
 //! worker, and one thread that does nothing else starts more. Callers bound how much they queue.
 
 use parking_lot::{Mutex, MutexGuard};

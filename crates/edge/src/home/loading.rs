@@ -1,4 +1,4 @@
-//! Brings databases' views into the leader's cache, on the serving thread only if that is quick.
+//! Brings databases' views into the leader's cache, on the loop only if that is quick.
 
 use super::Home;
 use crate::leader::Call;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::DbId;
 
-/// For this long after it begins, a leader's loads on the serving thread are spaced out.
+/// For this long after it begins, a leader's loads on the loop are spaced out.
 const COLD_TIME: Duration = Duration::from_secs(5);
 const INLINE_GAP: Duration = Duration::from_millis(2);
 /// Loads share a job, since handing one to a thread costs a good part of a load.
@@ -31,7 +31,7 @@ impl Loads {
         self.loading.contains(&db)
     }
 
-    /// Says whether a request may have its database loaded on the serving thread, and counts that.
+    /// Says whether a request may have its database loaded on the loop, and counts that.
     pub fn take_inline(&mut self, now: Duration) -> bool {
         let may = now >= self.next_inline.min(self.cold_until);
         if may {
