@@ -69,6 +69,8 @@ def add_traffic_options(step: argparse.ArgumentParser, act: Callable[[Arguments]
     option, step.epilog = step.add_argument, "What follows -- is given to `tidewater bench`."
     option("--threads", type=count, help="for each generator")
     at = "when the traffic starts, in seconds since 1970. Generators first read their databases"
+    if act in (offer, run):
+        option("--release-every", type=count, default=18, metavar="SECONDS")
     if act is offer:
         option("--at", type=float, help=at)
         option("--rate", type=counts, required=True, metavar="N,N", help="all writes a second")
@@ -78,7 +80,6 @@ def add_traffic_options(step: argparse.ArgumentParser, act: Callable[[Arguments]
         option("--at", type=float, required=True, help=at)
         option("--rate", type=count, help="all writes a second (default: the plan's)")
         option("--seconds", type=count, default=900, help="after the warm-up")
-        option("--release-every", type=count, default=18, metavar="SECONDS")
         option("--leave-kills", action="store_true", help="you cut the power, and then run `start`")
 
 

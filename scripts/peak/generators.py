@@ -94,5 +94,5 @@ def offer(args: Arguments) -> None:
     options = ["--loaded", "--no-lake-audit", f"--seconds={args.seconds}"]
     options += ["--scenario=watch", "--each-second"] if args.watch else []
     options += [f"--start-at={clock(args.at)}"] if args.at else []
-    cluster = Cluster(args.folder)
-    sys.exit(not generate(args, cluster, lambda it: [*options, rates_of(it, args.rate)], []))
+    cluster, releases = Cluster(args.folder), [f"--release-every={args.release_every}"]
+    sys.exit(not generate(args, cluster, lambda it: [*options, rates_of(it, args.rate)], releases))

@@ -132,7 +132,8 @@ def choose_victims(nodes: list[Json], hosts: list[Host], regions: list[str]) -> 
     others = [region for region in regions if region != killed["region"]]
     restarted = others[len(others) // 10] if len(others) > 1 else killed["region"]
     others = [region for region in others if region != restarted]
-    evacuated = others[len(others) // 5] if others else None
+    # The smallest, since one region takes all of its databases, and a moved one needs more disk.
+    evacuated = others[-1] if others else None
     return {"killed": killed, "restarted": restarted, "evacuated": evacuated}
 
 

@@ -23,8 +23,8 @@ def report(args: Arguments) -> None:
     print(f"load: {describe_lag(logs, 'load')}")
     for name in names:
         results, missing = results_of(logs, name)
-        for turn in range(max((len(it.get("series", [it])) for it in results), default=0)):
-            run = Report(logs, name, [it | it.get("series", [it])[turn] for it in results])
+        for turn in range(max((len(it["series"]) for it in results), default=0)):
+            run = Report(logs, name, [it | it["series"][turn] for it in results])
             print(f"{name}, from {clock(run.began)}. A pair is the median and the worst generator")
             for heading, text in run.rows():
                 print(f"  {heading:<11}{text}")
@@ -40,8 +40,13 @@ def results_of(logs: Logs, name: str) -> tuple[list[Json], list[str]]:
     results, missing = [], []
     for generator in logs.plan["generators"]:
         said = logs.runs[name].get(generator["seed"], "").strip()
-        results += [generator | it for it in json_lines(said)[-1:]]
-        if not json_lines(said):
+        last = [{}, *json_lines(said)][-1]
+        if "unaudited" in last:
+            last = last["unaudited"] | {"series": last["series"], "wrong": 0, "lake_checks": []}
+            missing.append(f"{generator['region']} was not audited: {said.splitlines()[-1][:200]}")
+        if last:
+            results.append(generator | last | {"series": last.get("series") or [last]})
+        else:
             missing.append(f"{generator['region']} has no result: {said.splitlines()[-1:]}")
     return results, missing
 

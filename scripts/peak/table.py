@@ -20,7 +20,7 @@ def table(args: Arguments) -> None:
     logs = Logs(args.folder, args.collected)
     if not (results := results_of(logs, args.name)[0] if args.name in logs.runs else []):
         sys.exit(f"{args.collected} has no result of such a run")
-    results = [it | it.get("series", [it])[0] for it in results]
+    results = [it | it["series"][0] for it in results]
     phases = phases_of(logs, args.name, results)
     for rows in (
         times(logs, phases),

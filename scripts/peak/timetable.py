@@ -138,6 +138,7 @@ def audit(args: Arguments) -> None:
         return
     ours = [log_of(args, it) for it in cluster.plan["generators"] if it["host"] == args.host]
     results = [result for path in ours for result in json_lines(path.read_text())]
+    results = [it for it in results if "lake_checks" in it]
     if not results:
         raise RuntimeError(f"no generator on {args.host} has finished the run {args.name}")
     checks, began = results[0]["lake_checks"], time.time()

@@ -412,6 +412,10 @@ impl Options {
         } else {
             self.measure(&mut driver)?
         };
+        if self.json && self.url.is_some() {
+            // These figures may have been costly, and the audit may not end.
+            eprintln!("{}", serde_json::json!({"unaudited": run, "series": series}));
+        }
         let lake = target.lake_status()?;
         let edges_disk_bytes = target.data_folders().iter().map(|it| files::disk_bytes(it)).sum();
         target.set_store_slow(false);

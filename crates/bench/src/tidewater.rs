@@ -49,6 +49,8 @@ const CREATES_AMONG_MANY: (usize, usize) = (1, 400);
 const ROWS_PER_LOAD: usize = 200;
 /// Loads and audits in flight for each edge.
 const SIDE_BY_SIDE: usize = 8;
+/// Audits in flight at least, since an evacuated region's databases are a long round trip off.
+const AUDITS_AT_ONCE: usize = 192;
 const LONGEST_WAIT: Duration = Duration::from_secs(300);
 
 pub struct Tidewater {
@@ -234,7 +236,7 @@ impl Tidewater {
         let inserts = fleet.rows.tables.iter().map(insert);
         let inserts: Vec<_> =
             inserts.map(|it| it.replacen("INSERT", "INSERT OR IGNORE", 1)).collect();
-        self.for_each_database(fleet, threads, async |edges, db| {
+        self.for_each_database(fleet, (threads, 1), async |edges, db| {
             let rows = (0..inserts.len()).flat_map(|table| {
                 let sql = inserts[table].as_str();
                 fleet.preloaded_rows(db, table).map(move |row| (sql, row))
@@ -317,13 +319,14 @@ impl Tidewater {
     fn for_each_database(
         &self,
         fleet: &Fleet,
-        threads: usize,
+        (threads, least_at_once): (usize, usize),
         work: impl AsyncFn(&Edges, u32) -> Result<u64> + Sync,
     ) -> Result<u64> {
         let next = std::sync::atomic::AtomicU32::new(0);
         let sums = on_threads(threads, async |_| {
             let edges = self.edges(threads, CONNECTIONS).await;
-            let at_once = (edges.pools.iter().flatten().count() * SIDE_BY_SIDE).div_ceil(threads);
+            let at_once = edges.pools.iter().flatten().count() * SIDE_BY_SIDE;
+            let at_once = at_once.max(least_at_once).div_ceil(threads);
             let taken = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
             let databases = stream::iter(taken.take_while(|db| *db < fleet.databases()));
             let counts = databases.map(|db| work(&edges, db)).buffer_unordered(at_once);

@@ -65,7 +65,7 @@ impl Tidewater {
             }
             Ok(0)
         };
-        self.for_each_database(fleet, threads, pad).map(drop)
+        self.for_each_database(fleet, (threads, 1), pad).map(drop)
     }
 
     /// Runs the traffic for its time, and then for as long as the evacuation takes.

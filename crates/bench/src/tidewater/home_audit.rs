@@ -1,6 +1,6 @@
 //! Checks that each database's home has what was acknowledged, row by row.
 
-use super::{Edges, Tidewater};
+use super::{AUDITS_AT_ONCE, Edges, Tidewater};
 use crate::fleet::{Answer, Fleet};
 use crate::hrana;
 use crate::phases::timed;
@@ -44,7 +44,7 @@ impl Tidewater {
             let audit = |all: Vec<Answer<'_>>| tables.iter().zip(all).map(audit_table).sum::<u64>();
             edges.insist(db, &hrana::encode(statements), audit).await
         };
-        self.for_each_database(fleet, threads, async |edges, db| {
+        self.for_each_database(fleet, (threads, AUDITS_AT_ONCE), async |edges, db| {
             let counts = edges.insist(db, &count_all, |all| numbers(&all[0].rows[0])).await?;
             let (empty, filled): (Vec<_>, Vec<_>) =
                 (0..changed_rows.len()).map(|it| (it, counts[it])).partition(|it| it.1 == 0);

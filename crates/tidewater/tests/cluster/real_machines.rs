@@ -68,6 +68,12 @@ fn the_whole_run_plays_every_event_and_its_audit_notices_writes_that_it_did_not_
     for row in ["a staged backfill", "3 homes moved", "the same answer", " 0 wrong of 24"] {
         assert!(report.contains(row), "no {row:?} in {report}");
     }
+    let table = finish(hosts.begin("table plan all --name whole"));
+    for row in
+        ["| Creating | ", "| The traffic | edges' | ", "| The lake's audit | ", "| A write | "]
+    {
+        assert!(table.contains(row), "no {row:?} in {table}");
+    }
     let read = |host| std::fs::read_to_string(hosts.0.join(format!("logs/{host}/events.jsonl")));
     let events = HOSTS.map(|(host, _)| read(host).unwrap()).concat();
     let ended = |node| events.matches(&format!("\"name\": \"{node}-")).count();
