@@ -80,12 +80,15 @@ pub fn migration() -> String {
     TABLES.map(table).concat()
 }
 
+/// Its letters and then spaces, so that a copy of fixed size appends it, and its length in the last byte.
+type Word = [u8; 16];
+
 pub struct Rows {
     pub tables: Vec<Table>,
     /// How many rows each table of each database starts with.
     pub preloaded: Vec<Vec<u32>>,
     seed: u64,
-    words: Vec<String>,
+    words: Vec<Word>,
     frequency: WeightedAliasIndex<f32>,
 }
 
@@ -93,11 +96,14 @@ impl Rows {
     /// For the plain traffic's tables.
     pub fn new(seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
-        let mut pick = |letters: &[u8]| char::from(letters[random.random_range(0..letters.len())]);
+        let mut pick = |letters: &[u8]| letters[random.random_range(0..letters.len())];
         // As in a language, the common words are the short ones.
         let word = |rank: usize| {
             let letters = [&b"bcdfghklmnprrssttvw"[..], b"aaeeeiiouy"].into_iter().cycle();
-            letters.take(3 + (rank + 1).ilog2() as usize / 3 + rank % 2).map(&mut pick).collect()
+            let (mut word, length) = ([b' '; 16], 3 + (rank + 1).ilog2() as usize / 3 + rank % 2);
+            word[..length].iter_mut().zip(letters).for_each(|(letter, of)| *letter = pick(of));
+            word[15] = length as u8;
+            word
         };
         let weights = (0..VOCABULARY).map(|rank| 1.0 / (rank as f32 + 10.0)).collect();
         let frequency = WeightedAliasIndex::new(weights).expect("positive weights");
@@ -190,13 +196,15 @@ impl Rows {
 
     fn text(&self, mut random: SmallRng, mean_bytes: usize) -> Cell<'static> {
         let length = random.random_range(mean_bytes / 2..mean_bytes * 3 / 2) - 3;
-        let mut text = String::with_capacity(length + 12);
+        let mut text = Vec::with_capacity(length + size_of::<Word>());
         while text.len() < length {
-            text.push_str(&self.words[self.frequency.sample(&mut random)]);
-            text.push(' ');
+            let word = &self.words[self.frequency.sample(&mut random)];
+            let end = text.len() + usize::from(word[15]) + 1;
+            text.extend_from_slice(word);
+            text.truncate(end);
         }
         text.pop();
-        Cell::Text(text.into())
+        Cell::Text(String::from_utf8(text).expect("letters").into())
     }
 
     fn random(&self, place: Place, column: usize, revision: u32) -> SmallRng {
