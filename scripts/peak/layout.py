@@ -119,9 +119,9 @@ def place_generators(
         size = {"share": share, "databases": max(round(share * databases), 1)}
         size["threads"] = max(math.ceil(share * rate / THREAD_RATE), 1)
         for _ in range(count):
-            host = least_busy(hosts, share * rate / GENERATOR_RATE).name
-            generators.append({"host": host, "region": region, "seed": seed + len(generators)})
-            generators[-1] |= size
+            generators.append({"region": region, "seed": seed + len(generators)} | size)
+    for generator in sorted(generators, key=lambda it: -it["share"]):
+        generator["host"] = least_busy(hosts, generator["share"]).name
     return generators
 
 
