@@ -15,7 +15,7 @@ const SIZES: [usize; 8] = [SLOT_BYTES, 24, 80, 176, 336, 544, 736, 896];
 pub struct Sizes([u64; 3]);
 
 impl Sizes {
-    fn of(self, page: usize) -> usize {
+    pub fn of(self, page: usize) -> usize {
         SIZES[self.0.iter().rev().fold(0, |place, mask| place << 1 | (mask >> page & 1) as usize)]
     }
 

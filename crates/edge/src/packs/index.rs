@@ -85,8 +85,12 @@ impl Head {
     }
 
     pub(super) fn image_span(&self, pages: Range<u32>) -> Span {
-        let [start, end] = [pages.start, pages.end].map(|it| self.sizes.of_first(it) as u32);
-        Span { pack: self.image.pack, offset: self.image.offset + start, bytes: end - start }
+        let offset = self.image.offset + self.sizes.of_first(pages.start) as u32;
+        let bytes = match pages.len() {
+            1 => self.sizes.of(pages.start as usize) as u32,
+            _ => self.image.offset + self.sizes.of_first(pages.end) as u32 - offset,
+        };
+        Span { pack: self.image.pack, offset, bytes }
     }
 
     pub(super) fn first_link(&self) -> Option<Span> {

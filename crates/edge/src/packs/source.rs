@@ -104,7 +104,7 @@ impl<'a> Source<'a> {
             return self.newest(file, run, bit(number));
         }
         let head = self.head(file, number / BLOCK_PAGES);
-        if let Some(pieces) = self.pieces() {
+        if let Some(pieces) = self.pieces().filter(|_| run.len() > 1) {
             pieces.run = head.image_span(head.in_image(run));
         }
         let slots = self.read(file, &head, number..number + 1, bit(number))?;

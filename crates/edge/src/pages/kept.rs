@@ -5,6 +5,7 @@
 
 use super::sparse;
 use crate::packs::{Slot, Slots, checksum};
+use std::hint::black_box;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tidewater_engine::{PAGE_BYTES, Page, Patch};
@@ -15,6 +16,8 @@ const LAPS_FOR_A_USE: u8 = 3;
 const MOST_LAPS: u8 = 12;
 /// Fetching any page costs the same, so one that takes a fraction of the room stays that many times as long.
 const MOST_WORTH: u64 = 8;
+const UNIT_BYTES: usize = 16;
+const CPU_LINE_BYTES: usize = 64;
 
 pub struct Kept {
     /// As in a [`Slot`].
@@ -26,6 +29,8 @@ pub struct Kept {
     is_whole: bool,
     /// The checksum of the page, if it isn't whole.
     check: u32,
+    /// The memory of its runs, in [`UNIT_BYTES`]. The clock's hand needs that of every page that it passes.
+    units: u8,
     laps: u8,
     is_used: AtomicBool,
 }
@@ -36,10 +41,18 @@ impl Clone for Kept {
     }
 }
 
+/// With what the allocator rounds up, which has four sizes for each power of two.
+fn units_for(runs: &[u8]) -> u8 {
+    let asked = runs.len() + 2 * size_of::<usize>();
+    let given = asked.next_multiple_of((asked.next_power_of_two() / 8).max(UNIT_BYTES));
+    (given / UNIT_BYTES).try_into().expect("a page's runs take at most 2.5 times its size")
+}
+
 impl Kept {
     fn new(revision: u64, runs: Vec<u8>, changed: u64) -> Self {
-        let (runs, is_used) = (runs.into(), false.into());
-        let kept = Self { revision, runs, changed, is_whole: true, check: 0, laps: 0, is_used };
+        let (units, runs, is_used) = (units_for(&runs), runs.into(), false.into());
+        let kept =
+            Self { revision, runs, changed, is_whole: true, check: 0, units, laps: 0, is_used };
         Self { laps: kept.worth(), ..kept }
     }
 
@@ -68,15 +81,18 @@ impl Kept {
         self.is_whole
     }
 
-    /// With what the allocator rounds up, which has four sizes for each power of two.
     pub fn bytes(&self) -> u64 {
-        let asked = self.runs.len() + 2 * size_of::<usize>();
-        (asked.next_multiple_of((asked.next_power_of_two() / 8).max(16)) + size_of::<Self>()) as u64
+        (usize::from(self.units) * UNIT_BYTES + size_of::<Self>()) as u64
     }
 
     /// Its part of the memory that it shares with its clones.
     pub fn share_of_bytes(&self) -> usize {
         (self.bytes() as usize / Arc::strong_count(&self.runs)).max(size_of::<Self>())
+    }
+
+    /// Has the CPU fetch all of it from memory at once.
+    pub fn touch(&self) {
+        black_box(self.runs.iter().step_by(CPU_LINE_BYTES).fold(0, |all, byte| all | byte));
     }
 
     pub fn runs(&self) -> &[u8] {
@@ -85,6 +101,7 @@ impl Kept {
 
     /// For a whole page.
     pub fn copy_to(&self, page: &mut Page) {
+        self.touch();
         page.fill(0);
         sparse::apply(&self.runs, page);
     }
@@ -105,9 +122,11 @@ impl Kept {
         self.copy_to(page);
         let old = *page;
         patch.apply(page);
+        let runs = sparse::without_zeros(page);
         Self {
             revision,
-            runs: sparse::without_zeros(page).into(),
+            units: units_for(&runs),
+            runs: runs.into(),
             changed: self.changed | sparse::differing(&old, page),
             is_used: self.is_used.load(Relaxed).into(),
             ..*self

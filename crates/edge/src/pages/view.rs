@@ -15,7 +15,6 @@ use std::sync::{Arc, Weak};
 use tidewater_engine::{Delta, PAGE_BYTES, Patch};
 use tidewater_replication::Disk;
 
-const CPU_LINE_BYTES: usize = 64;
 /// Auto-vacuum keeps root pages at the start of the file.
 const FIRST_PAGES: u32 = 12;
 
@@ -60,8 +59,7 @@ impl View {
 
     /// Touches all of SQLite's first page, and the start of our header and of the tables' roots.
     pub fn warm_first_pages(&self) {
-        let lines = self.table.get(1).map(|page| page.runs().iter().step_by(CPU_LINE_BYTES));
-        black_box(lines.map(|lines| lines.fold(0, |all, byte| all | byte)));
+        self.table.get(1).inspect(|page| page.touch());
         for number in 0..FIRST_PAGES {
             black_box(self.table.get(number).and_then(|page| page.runs().first().copied()));
         }

@@ -47,9 +47,10 @@ impl Ring {
     pub fn submit(&mut self, reads: &mut VecDeque<Read>, call: OpenCall) -> io::Result<()> {
         let (call, mut queue) = (Arc::new(call), self.ring.submission());
         for read in reads.drain(..reads.len().min(DEPTH as usize - self.started.len())) {
-            let (mut buffer, place) = (vec![0; read.length()], self.started.vacant_entry());
+            let (mut buffer, place) =
+                (Vec::with_capacity(read.length()), self.started.vacant_entry());
             let file = Fd(read.file.descriptor().map_or(-1, |it| it.as_raw_fd()));
-            let entry = opcode::Read::new(file, buffer.as_mut_ptr(), buffer.len() as u32);
+            let entry = opcode::Read::new(file, buffer.as_mut_ptr(), read.length() as u32);
             let entry = entry.offset(read.offset()).build().user_data(place.key() as u64);
             place.insert(Started { read, buffer, _call: call.clone() });
             // SAFETY: `started` keeps the file open and the buffer untouched until the kernel reports
@@ -70,11 +71,13 @@ impl Ring {
     /// A read that has ended, or as the error, one that gave less than it should.
     pub fn take(&mut self) -> Option<Result<FinishedRead, Read>> {
         let end = self.ring.completion().next()?;
-        let Started { read, buffer, .. } = self.started.remove(end.user_data() as usize);
-        Some(match usize::try_from(end.result()) == Ok(buffer.len()) {
-            true => Ok(read.succeed(buffer.into())),
-            false => Err(read),
-        })
+        let Started { read, mut buffer, .. } = self.started.remove(end.user_data() as usize);
+        if usize::try_from(end.result()) != Ok(read.length()) {
+            return Some(Err(read));
+        }
+        // SAFETY: the buffer was made with room for that many bytes, and the kernel has written them.
+        unsafe { buffer.set_len(read.length()) };
+        Some(Ok(read.succeed(buffer.into())))
     }
 
     /// Closes the ring, and gives the reads that have not been taken.
