@@ -54,11 +54,25 @@ An independent tester, which was a model, found the first six.
 - The seeded generator found that a table which is split and later merged made the splitting trigger look replaced. Its one other failure was its
   own: a splitting trigger deleted from both heirs, and so reached a row that the model counted as abandoned.
 
+## A copy with no triggers
+
+The first design looked only at the versions that stay live, so `--retire-before` hid the writes that had been missed since the copy. It also took
+any later statement that read the original for a fresh copy, even `… WHERE cents IS NULL`.
+
+- **Retired versions count.** When a release takes a column out of use, each earlier release that read it is found from its effects. The
+  version before that one is then checked as a live one is, for as long as it was live.
+- **Each heir has its own date,** so copying half of a split again doesn't clear the other half.
+- **A second copy counts only if nothing of the first survives it** (`effects/renewals.rs`). We didn't try to judge filters. `REPLACE` with no
+  `WHERE` looks whole, but brings no delete along.
+
+| Option | Why not |
+| --- | --- |
+| Check at each upgrade that the copy equals the formula | Newer clients rightly write the copy alone |
+| Refuse even if the copying release retired all older versions | A history that is published to a new app with `--retire-before` would be refused, though nothing can have been written |
+| Ignore a copy whose clients were retired long ago | Their writes are as lost. The price is that dropping a column from which an old backfill computed something needs `--abandon-writes` once |
+
 ## What stays open
 
-- A copy with no triggers is a snapshot, as in SQLite. If a later release drops the original and retires the older versions, what they wrote
-  in between is dropped without a refusal. No live version can write then, and the manual says to copy again.
-- A second copy closes such a gap only if it takes every row, and `WHERE cents IS NULL` doesn't. Publishing can't tell the two apart.
 - What a trigger's `WHEN` or `WHERE` lets through is not judged. A trigger that uses a view which the older version lacks passes nothing on.
 - With `--abandon-writes`, a withdrawal can give a child to another row with its parent's key. The design would have deleted `copied_keys` and
   `seeded_keys` and tested nothing under that option. They stay, as they still catch a filtered copy, and a table of constants needs no option.

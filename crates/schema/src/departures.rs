@@ -18,8 +18,32 @@ use tidewater_model::{ColumnId, Result, TableId, Version};
 /// A column, with its table.
 pub type Place = (TableId, ColumnId);
 
-/// The columns that may hold some values, each with whether it is known to.
-pub type Heirs = BTreeMap<Place, bool>;
+/// The columns that may hold some values.
+pub type Heirs = BTreeMap<Place, Heir>;
+
+#[derive(Clone, Copy)]
+pub struct Heir {
+    /// Whether it is known to hold them.
+    pub is_sure: bool,
+    /// The release that took the oldest of them from the original. Only triggers bring it later writes.
+    pub copied_in: Version,
+    /// The column that they went to then. It is another one if they came by way of a dropped copy.
+    pub first: Place,
+    /// Whether that copy made its table's rows, and not just its values.
+    has_rows: bool,
+}
+
+impl Heir {
+    /// For a column that has values from both.
+    fn and(self, other: Self) -> Self {
+        let oldest = if other.copied_in < self.copied_in { other } else { self };
+        Self {
+            is_sure: self.is_sure || other.is_sure,
+            has_rows: self.has_rows || other.has_rows,
+            ..oldest
+        }
+    }
+}
 
 #[derive(Clone)]
 pub struct Departure {
@@ -28,22 +52,22 @@ pub struct Departure {
     pub with_table: bool,
     /// All of them are in the newest version.
     pub heirs: Heirs,
-    /// The last release that copied from it.
-    pub copied_in: Version,
 }
 
-impl App {
-    /// The columns of `client` that the releases after it, up to `newest`, have moved.
-    pub(crate) fn departures(&self, [client, newest]: [&AppVersion; 2]) -> Result<Vec<Departure>> {
-        let releases = self.path(client.version, newest.version);
-        let releases = Vec::from_iter(releases.filter(|it| self.changes_rows(*it)));
-        if releases.is_empty() {
-            return Ok(Vec::new());
-        }
-        let repointed = repointed_keys([client, newest])?;
-        let mut tracer =
-            Tracer { app: self, releases, newest: &newest.schema, lineages: BTreeMap::new() };
-        let mut departures = Vec::new();
+/// A column that a later version has dropped, or whose place another has taken.
+pub struct Vacated {
+    pub place: Place,
+    /// Whether its table is dropped, or its table's name is a view's.
+    is_without_table: bool,
+    is_dropped: bool,
+    /// The tables that have its table's name or children, and the column that has its own name.
+    successors: Vec<TableId>,
+    namesake: Option<Place>,
+}
+
+impl Vacated {
+    pub fn all(versions @ [client, newest]: [&AppVersion; 2]) -> Result<Vec<Self>> {
+        let (repointed, mut all) = (repointed_keys(versions)?, Vec::new());
         for table in client.schema.tables.iter().filter(|it| !it.shadow) {
             let kept = newest.schema.table(table.id);
             let namesake = newest.schema.table_named(&table.name).map(|it| it.id);
@@ -55,27 +79,47 @@ impl App {
                     && it.name.eq_ignore_ascii_case(&table.name)
             });
             for column in table.columns.iter().filter(|it| it.generated.is_none()) {
-                let from = (table.id, column.id);
-                let is_dropped = is_view_now || !has(&newest.schema, from);
+                let place = (table.id, column.id);
+                let is_dropped = is_view_now || !has(&newest.schema, place);
                 let namesake = kept.and_then(|it| named(it, &column.name));
-                let namesake = namesake.map(|it| (table.id, it.id)).filter(|it| *it != from);
-                if !is_dropped && successors.is_empty() && namesake.is_none() {
-                    continue;
+                let namesake = namesake.map(|it| (table.id, it.id)).filter(|it| *it != place);
+                if is_dropped || !successors.is_empty() || namesake.is_some() {
+                    let (is_without_table, successors) =
+                        (kept.is_none() || is_view_now, successors.clone());
+                    all.push(Self { place, is_without_table, is_dropped, successors, namesake });
                 }
-                let (mut heirs, copied_in) = tracer.heirs(from, client)?;
-                heirs.retain(|it, _| {
-                    is_dropped || successors.contains(&it.0) || Some(*it) == namesake
-                });
-                let with_table = kept.is_none()
-                    || is_view_now
-                    || heirs.keys().any(|it| successors.contains(&it.0));
-                departures.extend((!heirs.is_empty()).then_some(Departure {
-                    from,
-                    with_table,
-                    heirs,
-                    copied_in,
-                }));
             }
+        }
+        Ok(all)
+    }
+}
+
+impl App {
+    /// The columns of `client` that the releases after it, up to `newest`, have moved.
+    pub(crate) fn departures(&self, versions @ [client, newest]: [&AppVersion; 2]) -> Result<Vec<Departure>> {
+        match self.path(client.version, newest.version).any(|it| self.changes_rows(it)) {
+            true => self.departures_among(&Vacated::all(versions)?, versions),
+            false => Ok(Vec::new()),
+        }
+    }
+
+    /// Those of them that are among these columns.
+    pub(crate) fn departures_among(
+        &self,
+        vacated: &[Vacated],
+        [client, newest]: [&AppVersion; 2],
+    ) -> Result<Vec<Departure>> {
+        let releases = self.path(client.version, newest.version);
+        let releases = Vec::from_iter(releases.filter(|it| self.changes_rows(*it)));
+        let mut tracer =
+            Tracer { app: self, releases, newest: &newest.schema, lineages: BTreeMap::new() };
+        let mut departures = Vec::new();
+        for it in vacated.iter().filter(|it| has(&client.schema, it.place)) {
+            let (from, mut heirs) = (it.place, tracer.heirs(it.place, client)?);
+            let is_in_successor = |heir: &Place| it.successors.contains(&heir.0);
+            heirs.retain(|heir, _| it.is_dropped || is_in_successor(heir) || Some(*heir) == it.namesake);
+            let with_table = it.is_without_table || heirs.keys().any(is_in_successor);
+            departures.extend((!heirs.is_empty()).then_some(Departure { from, with_table, heirs }));
         }
         Ok(departures)
     }
@@ -134,32 +178,51 @@ struct Tracer<'a> {
 impl Tracer<'_> {
     /// Where the releases after the client's take a column's values. A copy that is dropped in its
     /// turn passes them on. One that stays is an ordinary column, whatever is later computed from it.
-    /// It also gives the last release that copies from the column itself.
-    fn heirs(&mut self, from: Place, client: &AppVersion) -> Result<(Heirs, Version)> {
-        let mut copied_in = client.version;
-        let (mut heirs, mut holders) = (Heirs::new(), Heirs::from([(from, true)]));
-        for version in self.releases.clone().into_iter().filter(|it| *it > client.version) {
-            let effects = self.app.effects(version)?;
-            for (holder, is_sure) in holders.clone() {
+    fn heirs(&mut self, from: Place, client: &AppVersion) -> Result<Heirs> {
+        let mut all = Heirs::new();
+        for version in self.releases.clone() {
+            let (effects, mut filled) = (self.app.effects(version)?, Heirs::new());
+            let holders = all.iter().filter(|it| !has(self.newest, *it.0));
+            let holders = Vec::from_iter(holders.map(|(place, it)| (*place, Some(*it))));
+            for (holder, held) in [(from, None)].into_iter().chain(holders) {
                 let copies = self.copies(version, &effects, holder)?;
                 // It is moving to a new place, so what earlier releases set from it in old ones were repairs.
                 if holder == from && copies.keys().any(|it| !has(&client.schema, *it)) {
-                    heirs.retain(|it, _| !has(&client.schema, *it));
+                    all.retain(|it, _| !(has(&client.schema, *it) && has(self.newest, *it)));
                 }
-                for (copy, is_known) in copies {
-                    let found = if has(self.newest, copy) { &mut heirs } else { &mut holders };
-                    *found.entry(copy).or_default() |= is_sure && is_known;
-                    copied_in = if holder == from { version } else { copied_in };
+                for (copy, is_known) in copies.into_iter().filter(|it| it.0 != from) {
+                    let heir = Heir {
+                        is_sure: is_known && held.is_none_or(|it| it.is_sure),
+                        copied_in: held.map_or(version, |it| it.copied_in),
+                        first: held.map_or(copy, |it| it.first),
+                        has_rows: copy.0 != from.0
+                            && effects.changes().any(|it| it.inserts.contains(&copy.0)),
+                    };
+                    filled.entry(copy).and_modify(|it| *it = it.and(heir)).or_insert(heir);
                 }
             }
+            for (place, mut heir) in filled {
+                if let Some(&had) = all.get(&place) {
+                    heir = match self.app.renews(version, place, had.has_rows)? {
+                        true => Heir { is_sure: heir.is_sure || had.is_sure, ..heir },
+                        false => heir.and(had),
+                    };
+                }
+                all.insert(place, heir);
+            }
         }
-        heirs.remove(&from);
-        Ok((heirs, copied_in))
+        all.retain(|it, _| has(self.newest, *it));
+        Ok(all)
     }
 
-    /// The columns that one release may fill from this one.
-    fn copies(&mut self, version: Version, effects: &Effects, from: Place) -> Result<Heirs> {
-        let mut copies = Heirs::new();
+    /// The columns that one release may fill from this one, each with whether it is known to.
+    fn copies(
+        &mut self,
+        version: Version,
+        effects: &Effects,
+        from: Place,
+    ) -> Result<BTreeMap<Place, bool>> {
+        let mut copies = BTreeMap::new();
         let pair =
             effects.reads(from).then(|| self.app.steps(Version(version.0 - 1), version).next());
         let Some([before, after]): Option<[Arc<AppVersion>; 2]> = pair.flatten() else {

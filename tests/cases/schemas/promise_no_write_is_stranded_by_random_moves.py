@@ -66,6 +66,9 @@ class Table:
 @dataclass
 class Move:
     copy: str
+    # Statements that copy only the rows which the copy lacks, and all of them.
+    missing: str
+    again: str
     # Each trigger's head and body.
     triggers: list[tuple[str, str]]
     drop: str
@@ -117,8 +120,11 @@ class Story:
             f"INSERT ON {name} WHEN new.{was.columns[0]} NOTNULL",
             f"UPDATE OF {', '.join(was.columns)} ON {name}",
         ]
+        fill = f"UPDATE {name} SET {now.assign(was.decode())}"
         return Move(
-            f"{copy} UPDATE {name} SET {now.assign(was.decode())};",
+            f"{copy} {fill};",
+            f"{fill} WHERE {now.columns[0]} IS NULL;",
+            f"{fill};",
             [(head, body) for head in heads],
             "".join(f"ALTER TABLE {name} DROP {it};" for it in was.columns),
             self.tables | dict.fromkeys(kinds, new),
@@ -137,10 +143,10 @@ class Story:
             how, heirs = "merge", {kinds[0]: other}
         self.counts[how] += 1
         copy = "".join(dict.fromkeys(it.create() for it in heirs.values() if how != "merge"))
-        inserts, deletes = [], []
+        inserts, deletes, fill = [], [], ""
         for kind, heir in heirs.items():
-            copy += heir.insert("id", [it.decode() for it in old.holders])
-            copy += f" FROM {old.name} WHERE id % 2 = {kind};"
+            fill += heir.insert("id", [it.decode() for it in old.holders])
+            fill += f" FROM {old.name} WHERE id % 2 = {kind};"
             insert = heir.insert("new.id", [it.decode("new.") for it in old.holders])
             inserts.append(f"{insert} WHERE new.id % 2 = {kind}")
             deletes.append(f"DELETE FROM {heir.name} WHERE id = old.id AND id % 2 = {kind}")
@@ -157,7 +163,18 @@ class Story:
             triggers.append(
                 (f"UPDATE OF {', '.join(was.columns)} ON {old.name}", "; ".join(updates))
             )
-        return Move(copy, triggers, f"DROP TABLE {old.name};", self.tables | heirs, kinds)
+        # A table that was merged into has rows of its own, so it can't be emptied.
+        emptying = "".join(f"DELETE FROM {it.name};" for it in heirs.values())
+        missing, again = fill.replace("INSERT", "INSERT OR IGNORE"), emptying + fill
+        return Move(
+            copy + fill,
+            missing,
+            "" if how == "merge" else again,
+            triggers,
+            f"DROP TABLE {old.name};",
+            self.tables | heirs,
+            kinds,
+        )
 
     def publish(self, sql: str, tables: dict[int, Table], how: str = "plainly") -> None:
         path, version = f"apps/{self.app}/versions/{self.newest + 1}", self.newest + 1
@@ -177,6 +194,8 @@ class Story:
         kinds = [kind for kind in KINDS if self.tables[kind] == old]
         move = self.r.choice([self.move_column, self.move_table])(old, kinds)
         style = self.r.choice(["with triggers"] * 3 + ["lacking a trigger", "at once", "at once"])
+        if style == "lacking a trigger" and not move.again:
+            style = "at once"
         last = move.copy + move.drop
         if style != "at once":
             if style == "lacking a trigger":
@@ -188,21 +207,30 @@ class Story:
             )
             self.publish(move.copy + "".join(made), self.tables)
             last = "".join(f"DROP TRIGGER {it};" for it in triggers) + move.drop
-            if style == "with triggers":
-                self.write()
+            self.write()
+        if style == "lacking a trigger":
+            self.retire_after_a_gap(move, last)
+            return
         try:
             self.publish(last, move.tables)
         except Failure as failure:
             if style == "with triggers" or "--abandon-writes" not in failure.message:
                 raise
-            how = (
-                self.r.choice(["abandoning", "abandoning", "retiring"])
-                if style == "at once"
-                else "retiring"
-            )
-            self.publish(last, move.tables, how)
+            self.publish(last, move.tables, self.r.choice(["abandoning", "abandoning", "retiring"]))
             for client in self.live[:-1]:
                 client.abandoned |= {(kind, move.only) for kind in move.kinds}
+
+    def retire_after_a_gap(self, move: Move, drop: str) -> None:
+        """Takes the first way that isn't refused. Only the last brings the missed writes along."""
+        for second_copy in "", move.missing, move.again:
+            try:
+                self.publish(second_copy + drop, move.tables, "retiring")
+            except Failure as failure:
+                if second_copy == move.again or "Copy every row again" not in failure.message:
+                    raise
+            else:
+                self.counts["copied again"] += second_copy == move.again
+                return
 
     def write(self) -> None:
         for client in self.r.sample(self.live * 4, len(self.live) * 4):
@@ -275,6 +303,7 @@ kinds = [
     "split",
     "merge",
     "abandoning",
+    "copied again",
     "1 columns to 1",
     "1 columns to 2",
     "2 columns to 1",

@@ -151,7 +151,7 @@ impl Effects {
     }
 }
 
-fn written_table(tokens: &Tokens) -> Option<String> {
+pub(super) fn written_table(tokens: &Tokens) -> Option<String> {
     Insert::of(tokens).map(|insert| insert.table).or_else(|| {
         let update = tokens.level(tokens.all()).find(|at| tokens.is(*at, "UPDATE"))?;
         Some(tokens.eat_name(&mut (update + if tokens.is(update + 1, "OR") { 3 } else { 1 })))

@@ -11,6 +11,7 @@ mod formulas;
 mod idle;
 mod lineage;
 mod rehearsal;
+mod renewals;
 mod rules;
 mod triggered;
 mod undoing;

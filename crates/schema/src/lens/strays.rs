@@ -6,7 +6,7 @@
 use super::former_rules::FormerRules;
 use super::kept_up::{captured, triggered};
 use crate::App;
-use crate::departures::{Departure, Heirs, Place, column_at, has, name_of};
+use crate::departures::{Departure, Heir, Heirs, Place, column_at, has, name_of};
 use crate::effects::{Access, Write};
 use crate::names::HIDDEN;
 use crate::plan::Plan;
@@ -30,45 +30,41 @@ pub struct Stray {
 impl Stray {
     /// Those of `client` that no release has abandoned.
     pub fn all(app: &App, versions @ [newest, client]: [&AppVersion; 2]) -> Result<Vec<Self>> {
-        let mut departures = app.departures([client, newest])?;
-        for version in app.between(client.version.next(), newest.version) {
-            if departures.is_empty() {
-                break;
-            }
-            let abandoned = Plan::abandoned_by(&version)?;
-            departures.retain(|it| !abandoned.contains(&it.from));
-        }
+        let departures = unabandoned(app, versions, app.departures([client, newest])?)?;
         Self::among(app, versions, &departures)
     }
 
-    /// Those that `client` could make between the copy of a move that `newest` completes, and `newest`.
-    /// Each comes with the first version that had no trigger for it.
+    /// Those that `client` could make after the copies of these `moves`, while it was live and before
+    /// `newest`. Each comes with a version that had no trigger for it, the earliest first.
     pub fn since_the_copy(
         app: &App,
-        [newest, previous, client]: [&AppVersion; 3],
+        versions @ [newest, client]: [&AppVersion; 2],
+        moves: Vec<Departure>,
     ) -> Result<Vec<(Version, Self)>> {
-        let (mut moves, mut strays) = (app.departures([client, newest])?, Vec::new());
-        moves.retain(|it| it.copied_in < newest.version);
-        if !moves.is_empty() {
-            let earlier = app.departures([client, previous])?;
-            moves.retain(|it| earlier.iter().all(|known| known.from != it.from));
-        }
-        let Some(first) = moves.iter().map(|it| it.copied_in).min() else { return Ok(strays) };
+        let (moves, mut strays) = (unabandoned(app, versions, moves)?, Vec::new());
+        let copies = moves.iter().flat_map(|it| it.heirs.values());
+        let copied_in = BTreeSet::from_iter(copies.map(|it| it.copied_in));
+        let Some(first) = copied_in.first() else { return Ok(strays) };
         let mut triggers = None;
         // Databases may have taken writes under a version that was withdrawn since.
-        for version in (first.0..newest.version.0).filter_map(|it| app.version(Version(it))) {
+        let stored = app.stored_from(*first).filter(|it| it.version < newest.version);
+        let serving = stored.filter(|it| it.oldest_live <= client.version);
+        for version in serving.filter_map(|it| app.version(it.version)) {
             let had = triggers.replace(Plan::storage_of(&version)?.triggers);
-            if had == triggers && moves.iter().all(|it| it.copied_in != version.version) {
+            if had == triggers && !copied_in.contains(&version.version) {
                 continue;
             }
-            let mut begun =
-                Vec::from_iter(moves.iter().filter(|it| it.copied_in <= version.version).cloned());
-            begun.iter_mut().for_each(|it| it.heirs.retain(|heir, _| has(&version.schema, *heir)));
-            strays.extend(
-                Self::among(app, [&version, client], &begun)?
-                    .into_iter()
-                    .map(|it| (version.version, it)),
-            );
+            let held = |(place, heir): (&Place, &Heir)| {
+                let place = [heir.first, *place].into_iter().find(|it| has(&version.schema, *it))?;
+                (heir.copied_in <= version.version).then_some((place, *heir))
+            };
+            let begun = |it: &Departure| Departure {
+                heirs: it.heirs.iter().filter_map(held).collect(),
+                ..*it
+            };
+            let begun = Vec::from_iter(moves.iter().map(begun).filter(|it| !it.heirs.is_empty()));
+            let found = Self::among(app, [&version, client], &begun)?;
+            strays.extend(found.into_iter().map(|it| (version.version, it)));
         }
         Ok(strays)
     }
@@ -151,6 +147,20 @@ impl Stray {
     }
 }
 
+/// Those of a client's moves whose writes no later release has abandoned.
+fn unabandoned(
+    app: &App,
+    [newest, client]: [&AppVersion; 2],
+    mut moves: Vec<Departure>,
+) -> Result<Vec<Departure>> {
+    let mut later = app.between(client.version.next(), newest.version);
+    while let Some(version) = (!moves.is_empty()).then(|| later.next()).flatten() {
+        let abandoned = Plan::abandoned_by(&version)?;
+        moves.retain(|it| !abandoned.contains(&it.from));
+    }
+    Ok(moves)
+}
+
 /// The triggers that refuse a client's strays.
 pub fn guards(app: &App, versions @ [_, client]: [&AppVersion; 2]) -> Result<Vec<Entry>> {
     let guards = Stray::all(app, versions)?.into_iter().map(|it| it.guard(client));
@@ -167,7 +177,7 @@ fn missed(access: &Access, from: Place, heirs: &Heirs) -> Option<Place> {
         if !access.reads.contains(&from) {
             return first;
         }
-        let unset = columns.clone().find(|(place, is_sure)| **is_sure && !is_set(place));
+        let unset = columns.clone().find(|(place, heir)| heir.is_sure && !is_set(place));
         let unset = unset.map(|it| *it.0).or(first.filter(|_| !columns.any(|it| is_set(it.0))));
         unset.filter(|_| !access.inserts.contains(&table))
     })

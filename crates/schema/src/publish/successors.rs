@@ -5,11 +5,12 @@
 
 use super::{Migration, Mistake};
 use crate::App;
-use crate::departures::{Departure, Place, has, is_among, name_of};
+use crate::departures::{Departure, Place, Vacated, has, is_among, name_of};
 use crate::effects::Write;
 use crate::lens::{FormerTriggers, Stray};
 use crate::names::Names;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use tidewater_model::Version;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::updates::ClusterVersion;
@@ -19,22 +20,31 @@ const FIRES_FORMER_TRIGGERS: ClusterVersion = ClusterVersion(4);
 
 /// The columns whose writes the app's newest version abandons, as the migration that made it asks.
 pub fn abandoned(app: &App, migration: &Migration) -> Result<BTreeSet<Place>, Mistake> {
-    let mut live = app.between(app.oldest_live(), app.newest()).rev();
-    let (Some(newest), mut abandoned) = (live.next(), BTreeSet::new()) else {
-        return Ok(BTreeSet::new());
+    let (mut abandoned, last) = (BTreeSet::new(), Version(app.newest().0 - 1));
+    let Some([previous, newest]) = app.steps(last, app.newest()).next() else {
+        return Ok(abandoned);
     };
-    let Some(previous) = live.clone().next() else { return Ok(abandoned) };
-    for client in live {
+    let is_named = |client: &AppVersion, it: Place| {
+        [client, &previous].iter().any(|of| is_among(&migration.abandon_writes, &of.schema, it))
+    };
+    let check_gaps = |client: &AppVersion, gaps: &[(Version, Stray)]| {
+        let is_lost = |it: &Stray| !is_named(client, it.from) && !it.changes_key(&client.schema);
+        gaps.iter().find(|it| is_lost(&it.1)).map_or(Ok(()), |it| Err(gap(app, client, it)))
+    };
+    let vacated = Vacated::all([&previous, &newest])?;
+    for client in app.between(app.oldest_live(), last).rev() {
         let mut strays = Stray::all(app, [&newest, &client])?;
-        let gaps = Stray::since_the_copy(app, [&newest, &previous, &client])?;
-        let is_named = |it: &Place| {
-            [&client, &previous]
-                .iter()
-                .any(|of| is_among(&migration.abandon_writes, &of.schema, *it))
-        };
-        abandoned.extend(
-            strays.iter().chain(gaps.iter().map(|it| &it.1)).map(|it| it.from).filter(is_named),
-        );
+        let mut moves = app.departures([&client, &newest])?;
+        if !moves.is_empty() {
+            let earlier = app.departures([&client, &previous])?;
+            moves.retain(|it| {
+                vacated.iter().any(|now| now.place == it.from)
+                    || earlier.iter().all(|known| known.from != it.from)
+            });
+        }
+        let gaps = Stray::since_the_copy(app, [&newest, &client], moves)?;
+        let stranded = strays.iter().chain(gaps.iter().map(|it| &it.1)).map(|it| it.from);
+        abandoned.extend(stranded.filter(|it| is_named(&client, *it)));
         strays.retain(|it| !abandoned.contains(&it.from) && !it.changes_key(&client.schema));
         if !strays.is_empty() {
             // An app is never refused for its past. The client's lens refuses those writes instead.
@@ -45,17 +55,7 @@ pub fn abandoned(app: &App, migration: &Migration) -> Result<BTreeSet<Place>, Mi
         if !strays.is_empty() {
             return Err(refusal(&strays, [&newest, &client]));
         }
-        let is_lost = |it: &Stray| !abandoned.contains(&it.from) && !it.changes_key(&client.schema);
-        if let Some((version, stray)) = gaps.iter().find(|it| is_lost(&it.1)) {
-            let name = name_of(&client.schema, stray.from, stray.with_table).unwrap_or_default();
-            return Err(Mistake::new(format!(
-                "the copy of {name} may lack writes of version {}, since version {version} had no \
-                 trigger to pass on its {}s. Copy every row again in this file, or publish with \
-                 --abandon-writes {name}",
-                client.version,
-                stray.write.keyword().to_ascii_lowercase()
-            )));
-        }
+        check_gaps(&client, &gaps)?;
         if migration.cluster_version < FIRES_FORMER_TRIGGERS {
             let drops =
                 |it: &Departure| !has(&newest.schema, it.from) && has(&previous.schema, it.from);
@@ -64,7 +64,43 @@ pub fn abandoned(app: &App, migration: &Migration) -> Result<BTreeSet<Place>, Mi
             }
         }
     }
+    for client in retired_since_a_copy(app, &vacated)? {
+        let moves = app.departures_among(&vacated, [&client, &newest])?;
+        check_gaps(&client, &Stray::since_the_copy(app, [&newest, &client], moves)?)?;
+    }
     Ok(abandoned)
+}
+
+/// The last version before each release that read one of these columns, if that was live beside the release
+/// and is retired by now. What its clients wrote is as lost as a live version's writes would be.
+fn retired_since_a_copy(app: &App, vacated: &[Vacated]) -> Result<Vec<Arc<AppVersion>>, Mistake> {
+    let mut clients = Vec::new();
+    let releases = app.changing_rows(app.first()).filter(|_| !vacated.is_empty());
+    for release in releases.filter(|it| *it <= app.oldest_live() && *it < app.newest()) {
+        if app.stored(release).is_some_and(|it| it.oldest_live < release) {
+            let effects = app.effects(release)?;
+            if vacated.iter().any(|it| effects.reads(it.place)) {
+                clients.extend(app.version(Version(release.0 - 1)));
+            }
+        }
+    }
+    Ok(clients)
+}
+
+fn gap(app: &App, client: &AppVersion, (version, stray): &(Version, Stray)) -> Mistake {
+    let name = name_of(&client.schema, stray.from, stray.with_table).unwrap_or_default();
+    let is_elsewhere = stray.heir.0 != stray.from.0;
+    let copy = app.version(*version).and_then(|it| name_of(&it.schema, stray.heir, is_elsewhere));
+    Mistake::new(format!(
+        "{}, the copy of {name}, may lack writes of version {}, since version {version} had no \
+         trigger to pass on its {}s. Copy every row again in this file, by an UPDATE with no WHERE \
+         that doesn't read the copy, or after a DELETE of all the copy's rows. That overwrites what \
+         newer clients wrote only to the copy. If the copy is up to date, or those writes don't \
+         matter, publish with --abandon-writes {name}",
+        copy.unwrap_or_default(),
+        client.version,
+        stray.write.keyword().to_ascii_lowercase()
+    ))
 }
 
 fn refusal(strays: &[Stray], [newest, client]: [&AppVersion; 2]) -> Mistake {

@@ -206,13 +206,23 @@ fn rewrite_insert(tokens: &Tokens, insert: &Insert, table: &TableMapping, edits:
     }
 }
 
-fn rewrite_assignments(tokens: &Tokens, start: usize, table: &TableMapping, edits: &mut Edits) {
+/// The assignments that begin at `start`, just after a `SET`, each with the columns that it sets.
+pub fn assignments(tokens: &Tokens, start: usize) -> Vec<(Vec<String>, Span)> {
     let ends = ["FROM", "WHERE", "RETURNING", "ORDER", "LIMIT", "ON"];
     let all =
         tokens.until(start, |at| tokens.is_any(at, &ends) && !tokens.follows(at, &["DISTINCT"]));
-    for Span { start, end } in tokens.list(all) {
-        let is_list = tokens.is(start, "(");
-        let columns = if is_list { tokens.names_in(start) } else { vec![tokens.name(start)] };
+    let columns =
+        |at| if tokens.is(at, "(") { tokens.names_in(at) } else { vec![tokens.name(at)] };
+    tokens.list(all).into_iter().map(|it| (columns(it.start), it)).collect()
+}
+
+/// Just the columns of those [`assignments`].
+pub fn assigned_columns(tokens: &Tokens, start: usize) -> Vec<String> {
+    assignments(tokens, start).into_iter().flat_map(|it| it.0).collect()
+}
+
+fn rewrite_assignments(tokens: &Tokens, start: usize, table: &TableMapping, edits: &mut Edits) {
+    for (columns, Span { start, end }) in assignments(tokens, start) {
         for (column, other) in &table.forgotten {
             if columns.iter().any(|assigned| assigned.eq_ignore_ascii_case(column)) {
                 edits.replace(start..start, format!(" {} = NULL, ", quote(other)));

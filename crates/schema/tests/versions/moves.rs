@@ -104,7 +104,10 @@ fn each_kind_of_move_is_refused_until_it_retires_or_abandons() {
         let refusal = fleet().refusal(&sql);
         assert!(refusal.contains("--retire-before") && refusal.contains("triggers"), "{refusal}");
         assert!(fleet().try_abandoning(&sql, None, &["log", "jobs.title"]).is_err(), "{sql}");
-        fleet().try_publish(&sql, Some(3)).unwrap();
+        // Retiring the older versions doesn't bring back what they wrote after an earlier copy.
+        let retiring = fleet().try_publish(&sql, Some(3)).map_err(|it| it.cause);
+        assert_eq!(retiring.is_err_and(|it| it.contains("may lack")), !earlier.is_empty(), "{sql}");
+        fleet().try_abandoning(&sql, Some(3), &[name]).expect(&sql);
         let mut fleet = fleet();
         fleet.try_abandoning(&sql, None, &[name, "via"]).expect(&sql);
         // What has been abandoned is neither refused later, nor guarded.
@@ -312,6 +315,71 @@ fn triggers_that_came_after_the_copy_need_another_copy() {
     assert!(fleet.refusal(&contract("price", "cents")).contains("Copy every row again"));
     fleet.publish(&format!("UPDATE jobs SET cents = price * 100; {}", contract("price", "cents")));
     assert_eq!(fleet.sql(4, "SELECT cents FROM jobs"), "500");
+}
+
+#[test]
+fn a_copy_without_triggers_is_stale_however_its_older_clients_are_retired() {
+    let again = "UPDATE jobs SET cents = price * 100;";
+    for (retired_before, retire_before) in [(None, Some(2)), (None, Some(4)), (Some(2), None), (Some(3), Some(4))] {
+        let mut fleet = Fleet::new(JOBS);
+        fleet.publish(CONVERT);
+        fleet.sql(1, "INSERT INTO jobs(id, price) VALUES (1, 5)");
+        fleet.try_publish("", retired_before).unwrap();
+        let refusal = fleet.try_publish(DROP, retire_before).unwrap_err().cause;
+        assert!(refusal.ends_with("--abandon-writes jobs.price"), "{refusal}");
+        fleet.try_publish(&format!("{again} {DROP}"), Some(4)).unwrap();
+        assert_eq!(fleet.sql(4, "SELECT cents FROM jobs"), "500");
+    }
+}
+
+#[test]
+fn a_copy_that_no_older_client_could_miss_needs_no_option() {
+    let mut fleet = Fleet::new(JOBS);
+    fleet.try_publish(CONVERT, Some(2)).unwrap();
+    fleet.try_publish(DROP, Some(3)).unwrap();
+
+    let mut fleet = expanded();
+    fleet.try_publish("", Some(2)).unwrap();
+    fleet.publish("DROP TRIGGER add_cents; DROP TRIGGER set_cents");
+    fleet.try_publish(DROP, Some(4)).unwrap();
+}
+
+#[test]
+fn a_second_copy_counts_only_if_nothing_of_the_first_survives_it() {
+    let split = "ALTER TABLE jobs ADD a; ALTER TABLE jobs ADD b; UPDATE jobs SET a = price / 10, b = price % 10;";
+    let fill = "INTO tasks(id, title) SELECT id, title FROM jobs";
+    let set = "UPDATE jobs SET cents =";
+    for (first, second, is_whole) in [
+        (CONVERT, format!("{set} price * 100"), true),
+        (CONVERT, format!("{set} NULL; {set} price * 100 WHERE price > 0"), true),
+        (CONVERT, format!("{set} price * 100 WHERE cents IS NULL"), false),
+        (CONVERT, format!("{set} price * 100 WHERE id > 1000"), false),
+        (CONVERT, format!("{set} coalesce(cents, price * 100)"), false),
+        (CONVERT, format!("{set} price * 100 FROM sites"), false),
+        (CONVERT, format!("UPDATE jobs SET site = cents; {set} ifnull(site, price * 100)"), false),
+        (CONVERT, rebuild("title, price, site, cents", "title, price, site, ifnull(cents, price)"), false),
+        (split, "UPDATE jobs SET (a, b) = (price / 10, price % 10)".into(), true),
+        (split, "UPDATE jobs SET a = price / 10".into(), false),
+        (COPY, format!("DELETE FROM tasks; INSERT {fill}"), true),
+        (COPY, format!("DROP TABLE tasks; {COPY}"), true),
+        (COPY, format!("INSERT OR IGNORE {fill}"), false),
+        (COPY, format!("REPLACE {fill}"), false),
+        (COPY, format!("INSERT {fill} WHERE id NOT IN (SELECT id FROM tasks)"), false),
+        (COPY, format!("DELETE FROM tasks WHERE urgent; INSERT OR IGNORE {fill}"), false),
+        (COPY, "UPDATE tasks SET title = (SELECT title FROM jobs WHERE id = tasks.id)".into(), false),
+    ] {
+        let drop = if first == COPY { "DROP TABLE jobs" } else { DROP };
+        let mut fleet = Fleet::new(JOBS);
+        fleet.publish(first);
+        let refusal = fleet.try_publish(&format!("{second}; {drop}"), Some(3)).err();
+        assert_eq!(refusal.map(|it| it.cause.contains("may lack")), (!is_whole).then_some(true), "{second}");
+    }
+    // The triggers come too late, and so does a copy of the missing rows beside them.
+    let mut fleet = Fleet::new(JOBS);
+    fleet.publish(CONVERT);
+    let triggers = keeping_up("price", "cents", 100).concat();
+    fleet.publish(&format!("{set} price * 100 WHERE cents IS NULL; {triggers}"));
+    assert!(fleet.refusal(&contract("price", "cents")).contains("version 2 had no trigger"));
 }
 
 const BOTH_WAYS: &str = "CREATE TABLE tasks(id INTEGER PRIMARY KEY, title, cents);

@@ -38,7 +38,9 @@ fn a_copy_may_not_take_the_name_of_what_a_live_version_still_writes() {
         fleet.publish(earlier);
         let refusal = fleet.refusal(&sql);
         assert!(refusal.contains("would go on writing to the old jobs"), "{sql}: {refusal}");
-        fleet.try_publish(&sql, Some(3)).unwrap();
+        // An earlier copy has missed version 1's writes.
+        let missed = if earlier.is_empty() { &[][..] } else { &["jobs"] };
+        fleet.try_abandoning(&sql, Some(3), missed).unwrap();
     }
     let mut fleet = Fleet::new(JOBS);
     fleet.publish(&format!("{aside} {JOBS}"));
@@ -139,7 +141,7 @@ fn a_refilled_table_keeps_the_old_ones_children_only_with_keys_from_a_copy_of_it
         fleet.sql(1, "INSERT INTO leads SELECT * FROM jobs");
         fleet.sql(1, "INSERT INTO parts VALUES (1), (2)");
         fleet.publish_abandoning(earlier, "jobs");
-        fleet.try_publish(&file, Some(3)).unwrap();
+        fleet.try_abandoning(&file, Some(3), &["jobs"]).unwrap();
         let failure = fleet.upgrade().err().map(|failure| failure.cause);
         assert_eq!(
             failure.map(|it| it.contains("would inherit")),
