@@ -74,8 +74,6 @@ any later statement that read the original for a fresh copy, even `… WHERE cen
 ## What stays open
 
 - What a trigger's `WHEN` or `WHERE` lets through is not judged. A trigger that uses a view which the older version lacks passes nothing on.
-- With `--abandon-writes`, a withdrawal can give a child to another row with its parent's key. The design would have deleted `copied_keys` and
-  `seeded_keys` and tested nothing under that option. They stay, as they still catch a filtered copy, and a table of constants needs no option.
 
 ## An upgrade that is put off
 

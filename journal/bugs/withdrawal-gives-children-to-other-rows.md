@@ -8,11 +8,13 @@
 - **What that broke:** A second tester found that a refilled table of constants failed every database all the same, if a timestamp or a label
   differed. The step now leaves out the keys that the release inserts itself, which are read from a new database.
 - **Cost:** Staging or withdrawing such a release runs it once more on a new database.
-- **A copy of some rows** gets the step too. It runs the copy's own query again, and leaves out the keys which that gives, so an edited copy passes.
-- **Since then,** withdrawing a copy [needs `--abandon-writes`](../moves-and-older-clients.md). Under that option, rows that the copy would take count as the same, even if clients of the two versions added them separately. So do all rows of a copy
-  that goes by way of another table, or computes its keys. Nothing records which rows were copied, and comparing values would fail each database that has edited one. A constant counts as
-  the old row with its key, whatever it holds. There is no step if the constants' keys take over 100 kB or the new database can't be made, nor in
-  withdrawals that are already stored.
+- **A copy** at first got no step, or one that left out every key which the copy would take, so that an edited parent passed. But a row that clients of the two
+  versions had added separately passed too, and so did one that took a deleted row's id. Nothing records which rows were copied. Such a record would be a hidden
+  column in both tables, for the sake of a withdrawal that seldom comes.
+- **Now** a copy's parents are the same only if the new one holds what the release's own statement makes of the old one, or if triggers pass inserts and
+  deletes both ways. An edited parent therefore fails its database's upgrade. The refusal that asks for `--abandon-writes` says so beforehand, and naming the
+  child's column waives the step. A copy that goes by way of another table, or computes its keys, is compared by its columns' names.
+- **Not judged:** A constant counts as the old row with its key, whatever it holds. Withdrawals that are already stored keep the steps that they have.
 - **Tests:** `wrong_withdrawal_gives_children_to_the_old_tables_rows`, `a_withdrawal_gives_children_back_only_to_the_same_parents`,
   `a_withdrawal_knows_constants_by_all_columns_of_their_key` and `stop_withdrawal_of_a_refilled_lookup_table_strands_its_databases`.
   `wrong_withdrawal_of_a_copied_parent_gives_children_to_other_rows` has such a copy. `wrong_withdrawal_mixes_up_parents_that_two_versions_added` meets that refusal.

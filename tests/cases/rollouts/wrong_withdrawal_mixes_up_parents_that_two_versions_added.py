@@ -22,7 +22,9 @@ with cluster() as c:
     try:
         shop.withdraw()
     except Failure as failure:
-        finish("--abandon-writes places" in failure.message, f"the withdrawal got {failure}")
+        assert "--abandon-writes places" in failure.message, failure
+        c.abandoning("POST", "apps/shop/rollout", {"withdraw": True})
+        shop.newest += 1
     if not shop.upgrades("acme"):
         finish(True, "acme is listed as failed")
     sites = c.rows("acme", "SELECT name FROM jobs JOIN sites ON sites.id = site")

@@ -1,82 +1,183 @@
 //! A withdrawal must not give the children of a table that it takes away to other rows with the same keys.
+//!
+//! Nothing records which rows of a copy came from which, and clients may have added, deleted and replaced
+//! rows on either side. So two parents are the same only if they hold the same, or if triggers have kept
+//! the two tables' rows in step.
 
 use super::samples;
 use crate::App;
-use crate::effects::Effects;
+use crate::copies::named;
+use crate::departures::name_of;
+use crate::effects::{Effects, Triggered, Write};
 use crate::keys::ForeignKey;
+use crate::lens::Captured;
 use crate::names::{INTERNAL, Names};
 use crate::plan::Action;
-use crate::sql::copy::{CopyStatement, Source};
+use crate::sql::copy::{self, CopyStatement, Source};
 use crate::sql::insert::Insert;
 use crate::sql::{Tokens, commas, quote};
 use crate::storage::Storage;
-use tidewater_model::schema::{Column, Schema};
+use tidewater_model::ColumnId;
+use tidewater_model::schema::{Column, Schema, Table};
 
 /// The most bytes of keys that a test lists.
 const MOST_LISTED: usize = 100_000;
 
-/// Tests for each foreign key that goes back from a table which the withdrawn version made. They run
-/// under that version, which is the newest of `app`, and has the storage `had` and these effects.
-pub fn tests(
-    app: &App,
-    [taken, wanted]: [&Schema; 2],
-    [had, has]: [&Storage; 2],
-    effects: &Effects,
-) -> Vec<Action> {
-    let mut tests = Vec::new();
-    for leaving in ForeignKey::all(had).filter(|it| has.table(it.parent).is_none()) {
-        let returns = |it: &ForeignKey| {
-            (it.child, &it.columns) == (leaving.child, &leaving.columns)
-                && !ForeignKey::all(had).any(|kept| kept.joins_as(it))
-        };
-        for returning in ForeignKey::all(has).filter(returns) {
-            let (schemas, keys) = ([taken, wanted], [&leaving, &returning]);
-            let inserted = if effects.fills_from(leaving.parent, returning.parent) {
-                copied_keys(app, schemas, keys)
-            } else if effects.writes(leaving.parent) {
-                seeded_keys(app, taken, &leaving)
-            } else {
-                Some(String::new())
-            };
-            tests.extend(inserted.and_then(|it| test(schemas, keys, &it)));
-        }
-    }
-    tests
+/// A foreign key that goes back from a table which the withdrawn version made.
+pub struct Return<'a> {
+    taken: &'a Schema,
+    wanted: &'a Schema,
+    names: Names,
+    leaving: ForeignKey,
+    returning: ForeignKey,
+    /// The parents of those two keys.
+    new: &'a Table,
+    old: &'a Table,
 }
 
-/// A query for the keys that the release's copy would take from the old table now, if it leaves rows out.
-/// `None` if it takes all, or if that can't be told.
-fn copied_keys(
-    app: &App,
-    [taken, wanted]: [&Schema; 2],
-    [leaving, returning]: [&ForeignKey; 2],
-) -> Option<String> {
-    let (new, old) = (taken.table(leaving.parent)?, wanted.table(returning.parent)?);
-    let release = app.version(app.last_standing_release())?;
-    let file = Tokens::new(&release.sql);
-    let statements = file.statements().into_iter().map(|it| Tokens::new(file.text(it)));
-    let inserts = statements.filter_map(|it| Some((Insert::of(&it)?, it)));
-    let inserts = Vec::from_iter(inserts.filter(|it| it.0.table.eq_ignore_ascii_case(&new.name)));
-    let [(insert, tokens)] = &inserts[..] else { return None };
-    let copy = CopyStatement::read(tokens.sql, old, new);
-    copy.filter.as_ref()?;
-    let key = leaving.parent_columns.iter().zip(&returning.parent_columns).map(|(to, from)| {
-        copy.sources.contains(&(*to, Source::Plain(*from))).then(|| format!("c{to}"))
-    });
-    let (key, names) = (key.collect::<Option<Vec<_>>>()?, Names::of(taken));
-    let query = format!(
-        "WITH {}({}) AS (SELECT {} FROM main.{}), {INTERNAL}copy({}) AS ({}) SELECT {} FROM {INTERNAL}copy",
-        quote(&old.name),
-        commas(old.columns.iter().map(|it| quote(&it.name))),
-        commas(old.columns.iter().map(|it| quote(&names.column(old.id, it.id)))),
-        quote(&names.table(old.id)),
-        commas(copy.sources.iter().map(|(id, _)| format!("c{id}"))),
-        tokens.text(insert.source.clone()),
-        commas(key)
-    );
-    // It may use another table that the release went on to drop.
-    samples::new_database(app, None).ok()?.ok()?.prepare(&query).ok()?;
-    Some(query)
+impl<'a> Return<'a> {
+    /// `taken` is the withdrawn version's schema, and `had` its storage.
+    pub fn all([taken, wanted]: [&'a Schema; 2], [had, has]: [&Storage; 2]) -> Vec<Self> {
+        let mut all = Vec::new();
+        for leaving in ForeignKey::all(had).filter(|it| has.table(it.parent).is_none()) {
+            let returns = |it: &ForeignKey| {
+                (it.child, &it.columns) == (leaving.child, &leaving.columns)
+                    && !ForeignKey::all(had).any(|kept| kept.joins_as(it))
+            };
+            all.extend(ForeignKey::all(has).filter(returns).filter_map(|returning| {
+                let (new, old) = (taken.table(leaving.parent)?, wanted.table(returning.parent)?);
+                let (names, leaving) = (Names::of(taken), leaving.clone());
+                Some(Self { taken, wanted, names, leaving, returning, new, old })
+            }));
+        }
+        all
+    }
+
+    /// The name by which `--abandon-writes` lets the children go to whichever row has their parent's key.
+    pub fn name(&self) -> Option<String> {
+        name_of(self.wanted, (self.returning.child, *self.returning.columns.first()?), false)
+    }
+
+    /// Finds a child whose two parents may be different rows. It runs under the withdrawn version, which is the
+    /// newest of `app` and has these effects.
+    pub fn test(&self, app: &App, effects: &Effects) -> Option<Action> {
+        let (new, old) = (self.new, self.old);
+        // A row that is nothing but its key is the same row.
+        self.values().next()?;
+        let is_copy = effects.fills_from(new.id, old.id);
+        if is_copy && self.are_kept_in_step() {
+            return None;
+        }
+        let by_copy = is_copy.then(|| self.differences_from_copy(app, effects)).flatten();
+        let differences = by_copy.unwrap_or_else(|| {
+            let namesake = |was: &Column| Some(self.differs(named(new, &was.name)?.id, was.id));
+            self.values().filter_map(namesake).collect()
+        });
+        let mut select = format!(
+            "SELECT 1 FROM {} AS c {} {} WHERE ({})",
+            quote(&self.names.table(self.leaving.child)),
+            self.join(&self.leaving, "n"),
+            self.join(&self.returning, "o"),
+            if differences.is_empty() { "1".into() } else { differences.join(" OR ") }
+        );
+        // The rows that the release inserts by itself are constants, and may differ.
+        let is_seeded = !is_copy && effects.writes(new.id);
+        let seeded = is_seeded.then(|| seeded_keys(app, self.taken, &self.leaving)).flatten();
+        if let Some(seeded) = seeded.filter(|it| !it.is_empty()) {
+            let key = self.leaving.parent_columns.iter().map(|it| self.column("n", new, *it));
+            select += &format!(" AND (({}) IN ({seeded})) IS NOT 1", commas(key));
+        }
+        let cause = format!(
+            "FOREIGN KEY constraint failed: rows of {} refer to the withdrawn version's {}, and would \
+             belong to other rows of the {2} that returns, or to rows with other values: delete or \
+             change those first, or give their parents the same values in {2}",
+            self.wanted.table(self.returning.child)?.name,
+            new.name,
+            old.name
+        );
+        Some(Action::Refuse { select, cause })
+    }
+
+    /// The old parent's columns, but for its key.
+    fn values(&self) -> impl Iterator<Item = &Column> {
+        self.old.columns.iter().filter(|it| !self.returning.parent_columns.contains(&it.id))
+    }
+
+    fn column(&self, alias: &str, table: &Table, id: ColumnId) -> String {
+        format!("{alias}.{}", quote(&self.names.column(table.id, id)))
+    }
+
+    fn differs(&self, new: ColumnId, old: ColumnId) -> String {
+        format!("{} IS NOT {}", self.column("n", self.new, new), self.column("o", self.old, old))
+    }
+
+    fn join(&self, key: &ForeignKey, alias: &str) -> String {
+        let column = |table, id| quote(&self.names.column(table, id));
+        let pairs = key.columns.iter().zip(&key.parent_columns).map(|(from, to)| {
+            format!("{alias}.{} = c.{}", column(key.parent, *to), column(key.child, *from))
+        });
+        let parent = quote(&self.names.table(key.parent));
+        format!("JOIN {parent} AS {alias} ON {}", Vec::from_iter(pairs).join(" AND "))
+    }
+
+    /// Whether triggers pass each parent's inserts and deletes on to the other.
+    fn are_kept_in_step(&self) -> bool {
+        let tables = Vec::from_iter(self.taken.tables.iter().map(Captured::from));
+        let triggered = super::scratch(self.taken).and_then(|it| Triggered::new(it, &tables));
+        let (Ok(triggered), Some(old)) = (triggered, self.taken.table(self.old.id)) else {
+            return false;
+        };
+        [[old, self.new], [self.new, old]].into_iter().all(|[from, to]| {
+            let by = |write| triggered.by(from, write, |_| true).unwrap_or_default();
+            by(Write::Insert).inserts.contains(&to.id) && by(Write::Delete).deletes.contains(&to.id)
+        })
+    }
+
+    /// The ways in which the new parent may differ from what the release's copy would make of the old one
+    /// now. `None` unless one statement made the copy, and kept the keys.
+    fn differences_from_copy(&self, app: &App, effects: &Effects) -> Option<Vec<String>> {
+        let (new, old) = (self.new, self.old);
+        let release = app.version(app.last_standing_release())?;
+        let file = Tokens::new(&release.sql);
+        let fills = |sql: &&str| {
+            copy::target(sql, &old.name).is_some_and(|it| it.eq_ignore_ascii_case(&new.name))
+        };
+        let statements = file.statements().into_iter().map(|it| file.text(it));
+        let [sql] = Vec::from_iter(statements.filter(fills))[..] else { return None };
+        let copy = CopyStatement::read(sql, old, new);
+        let key = &self.leaving.parent_columns;
+        let mut pairs = key.iter().zip(&self.returning.parent_columns);
+        pairs.all(|(to, from)| copy.sources.contains(&(*to, Source::Plain(*from)))).then_some(())?;
+
+        let (mut differences, mut computed) = (Vec::new(), Vec::new());
+        let values = copy.sources.iter().filter(|it| !key.contains(&it.0));
+        for (id, source) in values.filter(|it| !effects.sets(new.id, it.0)) {
+            match source {
+                Source::Plain(from) => differences.push(self.differs(*id, *from)),
+                Source::Computed(inputs) if inputs.is_empty() => {}
+                _ => computed.push(*id),
+            }
+        }
+        if !computed.is_empty() {
+            let tokens = Tokens::new(sql);
+            let query = format!(
+                "WITH {}({}) AS (SELECT {} FROM main.{}), {INTERNAL}copy({}) AS ({}) SELECT * FROM {INTERNAL}copy",
+                quote(&old.name),
+                commas(old.columns.iter().map(|it| quote(&it.name))),
+                commas(old.columns.iter().map(|it| quote(&self.names.column(old.id, it.id)))),
+                quote(&self.names.table(old.id)),
+                commas(copy.sources.iter().map(|(id, _)| format!("c{id}"))),
+                tokens.text(Insert::of(&tokens)?.source),
+            );
+            // It may use another table that the release went on to drop.
+            samples::new_database(app, None).ok()?.ok()?.prepare(&query).ok()?;
+            let same = key.iter().chain(&computed);
+            let same = same.map(|id| format!("{} IS made.c{id}", self.column("n", new, *id)));
+            let same = Vec::from_iter(same).join(" AND ");
+            differences.push(format!("NOT EXISTS (SELECT 1 FROM ({query}) AS made WHERE {same})"));
+        }
+        Some(differences)
+    }
 }
 
 /// The parents' keys in a new database, as a `VALUES` if there are any. `None` if they can't be listed.
@@ -91,50 +192,4 @@ fn seeded_keys(app: &App, schema: &Schema, key: &ForeignKey) -> Option<String> {
     let database = samples::new_database(app, None).ok()?.ok()?;
     let keys = database.query_row(&select, [], |row| row.get::<_, String>(0));
     keys.ok().filter(|it| it.len() <= MOST_LISTED)
-}
-
-/// Finds a child whose two parents differ in a column that both tables have. The rows that the release
-/// inserts itself, whose keys the query `inserted` gives, are copies or constants, and may differ.
-fn test(
-    [taken, wanted]: [&Schema; 2],
-    [leaving, returning]: [&ForeignKey; 2],
-    inserted: &str,
-) -> Option<Action> {
-    let names = Names::of(taken);
-    let (new, old) = (taken.table(leaving.parent)?, wanted.table(returning.parent)?);
-    let column = |table, id| quote(&names.column(table, id));
-    let join = |key: &ForeignKey, alias: &str| {
-        let pairs = key.columns.iter().zip(&key.parent_columns).map(|(from, to)| {
-            format!("{alias}.{} = c.{}", column(key.parent, *to), column(key.child, *from))
-        });
-        let parent = quote(&names.table(key.parent));
-        format!("JOIN {parent} AS {alias} ON {}", Vec::from_iter(pairs).join(" AND "))
-    };
-    let differs = |was: &Column| {
-        let is = crate::copies::named(new, &was.name)?;
-        Some(format!("n.{} IS NOT o.{}", column(new.id, is.id), column(old.id, was.id)))
-    };
-    let values = old.columns.iter().filter(|it| !returning.parent_columns.contains(&it.id));
-    // A row that is nothing but its key is the same row.
-    values.clone().next()?;
-    let differences = Vec::from_iter(values.filter_map(differs));
-    let mut select = format!(
-        "SELECT 1 FROM {} AS c {} {} WHERE ({})",
-        quote(&names.table(leaving.child)),
-        join(leaving, "n"),
-        join(returning, "o"),
-        if differences.is_empty() { "1".into() } else { differences.join(" OR ") }
-    );
-    if !inserted.is_empty() {
-        let key = leaving.parent_columns.iter().map(|it| format!("n.{}", column(new.id, *it)));
-        select += &format!(" AND (({}) IN ({inserted})) IS NOT 1", commas(key));
-    }
-    let cause = format!(
-        "FOREIGN KEY constraint failed: rows of {} refer to the withdrawn version's {}, and would \
-         belong to other rows of the {} that returns: delete or change those first",
-        wanted.table(returning.child)?.name,
-        new.name,
-        old.name
-    );
-    Some(Action::Refuse { select, cause })
 }

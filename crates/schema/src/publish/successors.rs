@@ -148,8 +148,13 @@ pub fn check_passing_back(app: &App) -> Result<(), Mistake> {
 }
 
 /// Refuses to withdraw a release that made the copy of a move. Clients have written to that copy in
-/// place of the original, which would come back without their writes.
-pub fn check_withdrawal(app: &App, abandon_writes: &[String]) -> Result<(), Mistake> {
+/// place of the original, which would come back without their writes. `tested` are the
+/// foreign keys that would go back to the original.
+pub fn check_withdrawal(
+    app: &App,
+    abandon_writes: &[String],
+    tested: &[String],
+) -> Result<(), Mistake> {
     let release = app.last_standing_release();
     let Some([before, taken]) = app.steps(Version(release.0 - 1), release).next() else {
         return Ok(());
@@ -173,8 +178,16 @@ pub fn check_withdrawal(app: &App, abandon_writes: &[String]) -> Result<(), Mist
     if to.is_empty() {
         return Ok(());
     }
+    let children = match tested {
+        [] => String::new(),
+        _ => format!(
+            " A database in which {0} refers to a row that differs between the two would have to be \
+             mended, unless you abandon {0} too, which takes whichever row has the key.",
+            listed(tested)
+        ),
+    };
     Err(Mistake::new(format!(
-        "it moved data from {0} to {1}, and what clients have since written to {1} would be lost. \
+        "it moved data from {0} to {1}, and what clients have since written to {1} would be lost.{children} \
          Correct it in a new release that copies the data back, or withdraw it with {2}",
         listed(&from),
         listed(&to),

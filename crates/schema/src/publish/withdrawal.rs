@@ -4,7 +4,8 @@
 //! passes over both has next to nothing to do, and one that took the withdrawn version is reshaped as
 //! between any two storages. What that version dropped is still stored, since the one before knows it.
 
-use super::{Migration, Mistake, compile, returning_parents, successors};
+use super::returning_parents::Return;
+use super::{Migration, Mistake, compile, successors};
 use crate::App;
 use crate::effects::{Effects, Release};
 use crate::keys::ForeignKey;
@@ -26,16 +27,21 @@ pub fn withdraw(
     published_at: Timestamp,
     abandon_writes: &[String],
 ) -> Result<App, Mistake> {
-    let app = withdrawn(earlier, published_at)?;
-    successors::check_withdrawal(earlier, abandon_writes).map(|()| app)
+    let (app, tested) = withdrawn(earlier, published_at, abandon_writes)?;
+    successors::check_withdrawal(earlier, abandon_writes, &tested).map(|()| app)
 }
 
 /// A stage must be able to end in a withdrawal, if need be by abandoning writes.
 pub fn check_may_be_staged(app: &App) -> Result<(), Mistake> {
-    withdrawn(app, Timestamp::default()).map(drop)
+    withdrawn(app, Timestamp::default(), &[]).map(drop)
 }
 
-fn withdrawn(earlier: &App, published_at: Timestamp) -> Result<App, Mistake> {
+/// Also names the foreign keys whose children each database will test.
+fn withdrawn(
+    earlier: &App,
+    published_at: Timestamp,
+    abandon_writes: &[String],
+) -> Result<(App, Vec<String>), Mistake> {
     let release = earlier.last_standing_release();
     // If later ones have been withdrawn, this has the release's schema, and stores what they left.
     let last = earlier.version(earlier.newest()).filter(|_| release > Version(1));
@@ -67,7 +73,12 @@ fn withdrawn(earlier: &App, published_at: Timestamp) -> Result<App, Mistake> {
     plan.ids.trim(&instead.schema);
     let effects = earlier.effects(release)?;
     let (schemas, storages) = ([&last.schema, &instead.schema], [&taken.storage, &plan.storage]);
-    let tests = returning_parents::tests(earlier, schemas, storages, &effects);
+    let test = |it: &Return| {
+        let name = it.name()?;
+        let is_abandoned = abandon_writes.iter().any(|it| it.eq_ignore_ascii_case(&name));
+        Some(((!is_abandoned).then(|| it.test(earlier, &effects))??, name))
+    };
+    let (tests, tested) = Return::all(schemas, storages).iter().filter_map(test).unzip();
     plan.stages.extend(stage(&last.schema, &taken.storage, tests));
     plan.stages.extend(dropping_virtual_tables(&last.schema, &taken.storage, &instead.schema));
     plan.stages.extend(testing_children(
@@ -88,7 +99,7 @@ fn withdrawn(earlier: &App, published_at: Timestamp) -> Result<App, Mistake> {
         withdraws: true,
         ..AppVersion::clone(&instead)
     }));
-    Ok(app)
+    Ok((app, tested))
 }
 
 /// All versions share a virtual table, so nothing is left of one that was dropped or made again.

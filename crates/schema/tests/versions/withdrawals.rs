@@ -160,22 +160,38 @@ fn a_withdrawal_gives_children_back_only_to_the_same_parents() {
     };
     let some =
         |name| other("name") + &format!("INSERT INTO u SELECT * FROM t WHERE name = '{name}';");
+    let all = |column, value| other(column) + &format!("INSERT INTO u SELECT id, {value} FROM t;");
+    let in_step = |from, to| {
+        format!(
+            "CREATE TRIGGER i{from} AFTER INSERT ON {from} BEGIN INSERT OR IGNORE INTO {to} VALUES (new.id, new.name); END;
+             CREATE TRIGGER d{from} AFTER DELETE ON {from} BEGIN DELETE FROM {to} WHERE id = old.id; END;"
+        )
+    };
     for (file, write, is_same) in [
         (anew.clone(), "INSERT INTO t VALUES (1, 'South')", false),
         (anew + "INSERT INTO t VALUES (1, 'North')", "INSERT INTO t VALUES (2, 'South')", true),
         (other("name") + "INSERT INTO u VALUES (1, 'N')", "INSERT INTO u VALUES (2, 'S')", true),
         (other("name") + "INSERT INTO u VALUES (2, 'E')", "INSERT INTO u VALUES (1, 'S')", false),
         (other("title"), "INSERT INTO u VALUES (1, 'South')", false),
-        (other("name") + "INSERT INTO u SELECT * FROM t", "UPDATE u SET name = 'N'", true),
-        (some("North"), "UPDATE u SET name = 'N'", true),
-        (some("North") + "DROP TABLE t", "UPDATE u SET name = 'N'", true),
+        (all("name", "name"), "UPDATE u SET name = 'E' WHERE id = 2", true),
+        (all("name", "name"), "DELETE FROM u; INSERT INTO u(name) VALUES ('South')", false),
+        (all("title", "name") + "DROP TABLE t", "DELETE FROM u WHERE id = 2", true),
+        (all("title", "name"), "REPLACE INTO u VALUES (1, 'South')", false),
+        (all("name", "upper(name)"), "UPDATE u SET name = 'E' WHERE id = 2", true),
+        (all("name", "upper(name)") + "DROP TABLE t", "DELETE FROM u WHERE id = 2", true),
+        (all("name", "upper(name)"), "REPLACE INTO u VALUES (1, 'SOUTH')", false),
+        (other("name") + "INSERT INTO u SELECT 3 - id, name FROM t", "SELECT 1", false),
+        (all("name", "name") + &in_step("t", "u") + &in_step("u", "t"), "UPDATE u SET name = 'N'", true),
+        (all("name", "name") + &in_step("t", "u"), "REPLACE INTO u VALUES (1, 'South')", false),
+        (some("North"), "INSERT INTO u VALUES (2, 'South')", true),
+        (some("North") + "DROP TABLE t", "REPLACE INTO u VALUES (1, 'South')", false),
         (some("East"), "INSERT INTO u VALUES (1, 'South')", false),
         (some("East") + "DROP TABLE t", "INSERT INTO u VALUES (1, 'South')", false),
     ] {
         let mut fleet = Fleet::new(&format!("{PARENT} CREATE TABLE c(a REFERENCES t)"));
         fleet.sql(1, "INSERT INTO t VALUES (1, 'North'), (2, 'East')");
         fleet.publish_abandoning(&file, "t");
-        fleet.sql(2, write);
+        write.split(';').for_each(|sql| drop(fleet.sql(2, sql)));
         fleet.sql(2, "INSERT INTO c VALUES (1)");
         fleet.app = withdraw(&fleet.app, Timestamp::default(), &["u".into()]).unwrap();
         if !is_same {
@@ -184,6 +200,28 @@ fn a_withdrawal_gives_children_back_only_to_the_same_parents() {
         }
         let parents = fleet.sql(3, "SELECT name FROM c JOIN t ON id = a");
         assert_eq!(parents, if is_same { "'North'" } else { "" }, "{file}");
+    }
+}
+
+#[test]
+fn a_withdrawal_gives_children_to_an_edited_parent_once_that_is_mended_or_their_key_is_abandoned() {
+    for abandons_key in [false, true] {
+        let mut fleet = Fleet::new(
+            "CREATE TABLE t(id INTEGER PRIMARY KEY, name); CREATE TABLE c(a REFERENCES t)",
+        );
+        fleet.sql(1, "INSERT INTO t VALUES (1, 'North')");
+        let file = "CREATE TABLE u(id INTEGER PRIMARY KEY, name); INSERT INTO u SELECT * FROM t;
+            ALTER TABLE c ALTER COLUMN a TO a REFERENCES u";
+        fleet.publish_abandoning(file, "t");
+        fleet.sql(2, "UPDATE u SET name = 'N'");
+        fleet.sql(2, "INSERT INTO c VALUES (1)");
+        let refusal = withdraw(&fleet.app, Timestamp::default(), &[]).unwrap_err().cause;
+        assert!(refusal.contains("unless you abandon c.a too"), "{refusal}");
+        let names = ["u", if abandons_key { "c.a" } else { "u" }].map(String::from);
+        fleet.app = withdraw(&fleet.app, Timestamp::default(), &names).unwrap();
+        assert_eq!(fleet.upgrade().is_ok(), abandons_key);
+        fleet.connection.execute_batch("UPDATE t SET name = 'N'").unwrap();
+        assert_eq!(fleet.sql(3, "SELECT name FROM c JOIN t ON id = a"), "'N'");
     }
 }
 
