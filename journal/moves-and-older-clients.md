@@ -71,6 +71,20 @@ any later statement that read the original for a fresh copy, even `… WHERE cen
 | Refuse even if the copying release retired all older versions | A history that is published to a new app with `--retire-before` would be refused, though nothing can have been written |
 | Ignore a copy whose clients were retired long ago | Their writes are as lost. The price is that dropping a column from which an old backfill computed something needs `--abandon-writes` once |
 
+## One write, one firing
+
+A trigger converts a value by updating its row again, so an audit trigger logged two updates for one, and one for an insert. SQLite does the same under the
+expanding version, but a client that has only one of the columns never declared those triggers. Its lens now fires the converting triggers first, lets them fire no
+others, and has the others read `NEW.cents` from the table (`lens/conversions.rs`). The test compares each case with a twin that never had the old column.
+
+| Option | Why not |
+| --- | --- |
+| Just keep the second update from firing triggers | A total of `new.cents - old.cents` then misses every older client's write |
+| Give the other triggers a list of the columns that their version has | A save of `title` and `price` together still fires them twice |
+| Refuse such releases | A trigger that stamps `updated_at` is ordinary, and takes no harm |
+
+If another trigger sets the converted column too, a lookup would read its change, and a total would count that twice. Such a table keeps SQLite's behaviour.
+
 ## What stays open
 
 - What a trigger's `WHEN` or `WHERE` lets through is not judged. A trigger that uses a view which the older version lacks passes nothing on.

@@ -16,6 +16,13 @@ pub const FORMER_KEY: &str = "__hidden__former_";
 /// Begins the name of a trigger that a release has taken away, and that an older client keeps.
 pub const FORMER_TRIGGER: &str = "__hidden__former_trigger";
 
+/// Begins the name of a trigger that passes a write on to another column of its row, which the client's version
+/// lacks. Its update fires no declared trigger, unless that has such a name too, or is stepwise.
+pub const CONVERTING_TRIGGER: &str = "__hidden__former_trigger_converting";
+
+/// Begins the name of a declared trigger that a [converting](CONVERTING_TRIGGER) one does fire.
+pub const STEPWISE_TRIGGER: &str = "__hidden__former_trigger_stepwise";
+
 /// Begins the name of a trigger on one of the newest version's views, which the client's version lacks.
 pub const VIEWS_TRIGGER: &str = "__hidden__trigger";
 
@@ -53,9 +60,15 @@ pub fn only_on(kinds: &[OnConflict]) -> String {
     format!("{ONLY_ON}{}_", String::from_iter(kinds.iter().map(|it| char::from(*it as u8))))
 }
 
-/// Whether a statement fires a trigger, as far as [`only_on`] has a say.
+/// Whether a statement fires a trigger, as far as [`only_on`] and [`CONVERTING_TRIGGER`] have a say.
 #[unsafe(export_name = "twFires")]
 extern "C" fn fires(parse: Parse, trigger: Trigger, on_error: u8) -> bool {
+    if let Some(name) = trigger.name()
+        && parse.trigger_name().is_some_and(|it| it.starts_with(CONVERTING_TRIGGER))
+        && (name.starts_with(FORMER_TRIGGER) || !name.starts_with(HIDDEN))
+    {
+        return name.starts_with(CONVERTING_TRIGGER) || name.starts_with(STEPWISE_TRIGGER);
+    }
     let Some(kinds) = trigger.name().and_then(|it| it.strip_prefix(ONLY_ON)) else { return true };
     let said = match parse.upsert() {
         _ if goes_by_newest(parse) => return false,

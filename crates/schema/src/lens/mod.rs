@@ -5,6 +5,7 @@
 //! [rules that a client keeps](former_rules).
 
 mod captured;
+mod conversions;
 mod entries;
 mod former_rules;
 mod former_triggers;
@@ -105,9 +106,10 @@ impl Lens {
         OtherCounters::hide_in_app(&mut entries, storage, [&newest.schema, &client.schema]);
         let dropped = app.dropped_since(newest.oldest_live, newest, storage)?;
         let schemas = [&newest.schema, &client.schema];
+        let derived = kept_up::derived(&entries, storage, schemas)?;
+        conversions::join_writes(&mut entries, storage, &client.schema);
         let has_other_rules = app.returning_for([newest, client]).is_some()
             || entries.iter().any(|it| it.name.starts_with(FORMER_TRIGGER));
-        let derived = kept_up::derived(&entries, storage, schemas)?;
         let mut lens = Self {
             loose_keys: LooseKey::among(&dropped, storage, &client.schema),
             serves_clients: true,

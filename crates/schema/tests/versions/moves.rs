@@ -534,3 +534,79 @@ fn an_earlier_repair_is_no_part_of_a_move() {
     fleet.publish(&(CONVERT.to_owned() + &keeping_up("price", "cents", 100).concat()));
     fleet.publish(&contract("price", "cents"));
 }
+
+const BOTH_COLUMNS: &str = "
+    CREATE TRIGGER add_cents AFTER INSERT ON jobs WHEN new.cents IS NULL
+    BEGIN UPDATE jobs SET cents = new.price * 100 WHERE id = new.id; END;
+    CREATE TRIGGER set_cents AFTER UPDATE OF price ON jobs WHEN new.price IS NOT new.cents / 100
+    BEGIN UPDATE jobs SET cents = new.price * 100 WHERE id = new.id; END;
+    CREATE TRIGGER add_price AFTER INSERT ON jobs WHEN new.price IS NULL
+    BEGIN UPDATE jobs SET price = new.cents / 100 WHERE id = new.id; END;
+    CREATE TRIGGER set_price AFTER UPDATE OF cents ON jobs WHEN new.price IS NOT new.cents / 100
+    BEGIN UPDATE jobs SET price = new.cents / 100 WHERE id = new.id; END;";
+
+/// The twin has only the new column, and no trigger that converts.
+#[test]
+fn a_write_that_is_passed_between_columns_fires_other_triggers_as_one_write_does() {
+    let log = |head: &str, what: &str| {
+        format!("CREATE TRIGGER {head} BEGIN INSERT INTO log VALUES ({what}); END;")
+    };
+    let change = "old.title || old.cents || '>' || new.title || new.cents";
+    let writes = [
+        "INSERT INTO jobs(id, title, {}) VALUES (1, 'a', 5 * {})",
+        "UPDATE jobs SET {} = 6 * {}",
+        "UPDATE jobs SET title = 'b', {} = 7 * {}",
+        "UPDATE jobs SET title = 'c', {} = 7 * {}",
+        "UPDATE jobs SET title = 'd'",
+        "INSERT INTO jobs(id, {}) VALUES (1, 0) ON CONFLICT DO UPDATE SET {} = 8 * {}",
+    ];
+    for others in [
+        log("t AFTER UPDATE ON jobs", "new.title"),
+        log("t UPDATE ON jobs", "new.title"),
+        log("t AFTER UPDATE ON jobs", change),
+        log("t AFTER UPDATE OF cents ON jobs", change),
+        log("t AFTER UPDATE OF title, cents ON jobs WHEN new.cents > old.cents", change),
+        log("t AFTER UPDATE ON jobs", "(SELECT sum(cents) FROM jobs)")
+            + &log("i AFTER INSERT ON jobs", "new.cents"),
+        "ALTER TABLE jobs ADD edits DEFAULT 0;
+         CREATE TRIGGER t AFTER UPDATE ON jobs BEGIN
+         UPDATE jobs SET edits = edits + 1 WHERE id = new.id; INSERT INTO log VALUES (new.edits); END;"
+            .into(),
+        "ALTER TABLE jobs ADD gross AS (cents * 2);".to_owned()
+            + &log("t AFTER UPDATE ON jobs", "new.gross - old.gross"),
+    ] {
+        for (is_contracted, client) in [(false, 1), (true, 1), (true, 3)] {
+            let mut twin = Fleet::new(&(JOBS.replace("price", "cents") + &others));
+            let mut fleet = Fleet::new(JOBS);
+            fleet.publish(&format!("{CONVERT} {BOTH_COLUMNS} {others}"));
+            if is_contracted {
+                let back = "DROP TRIGGER add_price; DROP TRIGGER set_price;";
+                fleet.publish(&(back.to_owned() + &contract("price", "cents")));
+            }
+            for write in writes {
+                let of = |column, unit| write.replace("* {}", unit).replace("{}", column);
+                twin.sql(1, &of("cents", "* 100"));
+                fleet.sql(client, &if client == 1 { of("price", "") } else { of("cents", "* 100") });
+                let logs = [&mut twin, &mut fleet].map(|it| it.sql(1, "SELECT * FROM log"));
+                assert_eq!(logs[1], logs[0], "version {client} sent {write} beside {others}");
+            }
+            assert_eq!(fleet.sql(1, "SELECT price FROM jobs"), "8");
+            assert_eq!(fleet.sql(2, "SELECT cents FROM jobs"), "800");
+        }
+    }
+}
+
+#[test]
+fn triggers_that_test_or_correct_a_converted_value_see_an_older_clients_write() {
+    let total = "INSERT INTO log VALUES (500); CREATE TRIGGER total AFTER UPDATE OF cents ON jobs
+        BEGIN UPDATE log SET what = what + new.cents - old.cents; END;";
+    for (rule, expected) in [
+        ("BEFORE UPDATE ON jobs WHEN new.cents < 0 BEGIN SELECT RAISE(ABORT, 'negative')", "500|500"),
+        ("AFTER UPDATE ON jobs WHEN new.cents < 0 BEGIN UPDATE jobs SET cents = 0 WHERE id = new.id", "0|0"),
+    ] {
+        let mut fleet = expanded();
+        fleet.publish(&format!("{} {total} CREATE TRIGGER rule {rule}; END", contract("price", "cents")));
+        assert_eq!(fleet.try_sql(1, "UPDATE jobs SET price = -1").is_ok(), expected == "0|0");
+        assert_eq!(fleet.sql(3, "SELECT cents, what FROM jobs, log"), expected);
+    }
+}

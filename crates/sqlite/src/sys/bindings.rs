@@ -410,6 +410,7 @@ structures! {
         }
         calls {
             pub is_in_returning() -> bool = "it->bReturning";
+            pub trigger_name() -> Option<Text> = "(char*)it->zAuthContext";
             pub is_renaming() -> bool = "it->eParseMode>=PARSE_MODE_RENAME";
             pub new_label() -> i32 = "sqlite3VdbeMakeLabel(it)";
             pub may_write_many_rows() = "sqlite3MultiWrite(it)";

@@ -1,0 +1,250 @@
+//! Makes a write to a converted column one write, for a client that has only the old column or the new.
+//!
+//! A trigger passes such a write on by updating the same row again, which would fire the table's other
+//! triggers a second time. So in this client's lens the converting triggers come first and fire no others.
+//! Those then read the converted columns from the table, as if the client had written both.
+
+use crate::effects::Write;
+use crate::names::{HIDDEN, INTERNAL, Names};
+use crate::sql::tokens::Span;
+use crate::sql::writes::{assigned_columns, assignments};
+use crate::sql::{Edits, Tokens, commas, quote};
+use crate::storage::{Storage, StoredTable};
+use crate::text::Entry;
+use std::collections::BTreeSet;
+use tidewater_model::ColumnId;
+use tidewater_model::schema::Schema;
+use tidewater_sqlite::clients::{CONVERTING_TRIGGER, FORMER_TRIGGER, STEPWISE_TRIGGER};
+
+type Columns = BTreeSet<ColumnId>;
+
+/// Changes the triggers among a client's entries.
+pub fn join_writes(entries: &mut Vec<Entry>, storage: &Storage, client: &Schema) {
+    let names = Names::of(client);
+    for stored in &storage.tables {
+        let table = Table { stored, names: &names, name: names.table(stored.id) };
+        let hidden = format!("{HIDDEN}t{}_c", stored.id);
+        if !entries.iter().any(|it| table.has_trigger(it) && it.sql.contains(&hidden)) {
+            continue;
+        }
+        let Some(changes) = table.changes(entries) else { continue };
+        let mut converting = Vec::new();
+        for (at, entry) in changes.into_iter().rev() {
+            match entry.name.starts_with(CONVERTING_TRIGGER) {
+                true => {
+                    entries.remove(at);
+                    converting.push(entry);
+                }
+                false => entries[at] = entry,
+            }
+        }
+        // SQLite fires the last trigger first.
+        entries.extend(converting.into_iter().rev());
+    }
+}
+
+struct Table<'a> {
+    stored: &'a StoredTable,
+    names: &'a Names,
+    name: String,
+}
+
+/// One of a table's triggers that some version declared.
+struct Trigger<'a> {
+    /// Its place among the entries.
+    at: usize,
+    entry: &'a Entry,
+    tokens: Tokens<'a>,
+    write: Write,
+    is_after: bool,
+    /// The columns after `UPDATE OF`.
+    list: Option<Span>,
+}
+
+/// What a trigger does that only computes some columns of its own row from others.
+struct Conversion {
+    inputs: Columns,
+    outputs: Columns,
+}
+
+impl<'a> Trigger<'a> {
+    fn read(at: usize, entry: &'a Entry) -> Self {
+        let tokens = Tokens::new(&entry.sql);
+        let head = tokens.until(3, |at| tokens.is(at, "ON"));
+        let list = head.clone().find(|at| tokens.is(*at, "OF")).map(|of| of + 1..head.end);
+        let (write, is_after) = (Write::firing(&entry.sql), tokens.is(3, "AFTER"));
+        Self { at, entry, tokens, write, is_after, list }
+    }
+
+    fn edited(&self, prefix: Option<&str>, edit: impl FnOnce(&mut Edits)) -> (usize, Entry) {
+        let (mut edits, mut name) = (Edits::new(&self.tokens), self.entry.name.clone());
+        if let Some(prefix) = prefix {
+            name = format!("{prefix}_{name}");
+            edits.replace(2..3, format!(" {} ", quote(&name)));
+        }
+        edit(&mut edits);
+        (self.at, Entry { name, sql: edits.apply(self.tokens.all()), ..self.entry.clone() })
+    }
+}
+
+impl Table<'_> {
+    fn has_trigger(&self, entry: &Entry) -> bool {
+        entry.kind == "trigger"
+            && entry.table_name.eq_ignore_ascii_case(&self.name)
+            && (entry.name.starts_with(FORMER_TRIGGER) || !entry.name.starts_with(HIDDEN))
+    }
+
+    fn name_of(&self, column: ColumnId) -> String {
+        self.names.column(self.stored.id, column)
+    }
+
+    fn column(&self, name: &str) -> Option<ColumnId> {
+        let mut all = self.stored.columns.iter().map(|it| it.id);
+        all.find(|it| self.name_of(*it).eq_ignore_ascii_case(name))
+    }
+
+    fn columns_in(&self, tokens: &Tokens, span: Span) -> Columns {
+        span.filter(|at| !tokens.is_literal(*at)).filter_map(|at| self.column(&tokens.name(at))).collect()
+    }
+
+    /// The entries to change, in order. `None` if the table is to keep SQLite's own behaviour.
+    fn changes(&self, entries: &[Entry]) -> Option<Vec<(usize, Entry)>> {
+        let all = entries.iter().enumerate().filter(|it| self.has_trigger(it.1));
+        let all = all.map(|(at, it)| Trigger::read(at, it)).filter(|it| it.write != Write::Delete);
+        let all = Vec::from_iter(all.map(|it| (self.conversion(&it), it)));
+        let goes_back = |one: &Conversion| {
+            let mut others = all.iter().filter_map(|it| it.0.as_ref());
+            others.any(|it| !it.inputs.is_disjoint(&one.outputs) && !it.outputs.is_disjoint(&one.inputs))
+        };
+        // A declared trigger with no way back may be any rule of the newest version's.
+        let (mut converting, mut others) = (Vec::new(), Vec::new());
+        for (conversion, trigger) in &all {
+            let is_former = trigger.entry.name.starts_with(FORMER_TRIGGER);
+            match conversion.as_ref().filter(|it| is_former || goes_back(it)) {
+                Some(conversion) => converting.push((conversion, trigger)),
+                None => others.push(trigger),
+            }
+        }
+        if converting.is_empty() || others.iter().all(|it| it.write != Write::Update) {
+            return None;
+        }
+        let outputs = converting.iter().flat_map(|it| it.0.outputs.iter().copied());
+        let outputs = Columns::from_iter(self.stored.with_generated_from(outputs.collect()));
+        let uses_outputs =
+            |it: &Trigger| !self.columns_in(&it.tokens, it.tokens.all()).is_disjoint(&outputs);
+        if others.iter().any(|it| it.is_after && uses_outputs(it)) {
+            let mut watched = &outputs | &Columns::from_iter(self.stored.primary_key.clone());
+            watched.extend(converting.iter().flat_map(|it| &it.0.inputs));
+            let formulas = outputs.iter().filter_map(|it| self.stored.column(*it)?.formula());
+            watched.extend(formulas.flat_map(|it| self.stored.inputs(&it)).map(|it| it.id));
+            // They would read its change in the place of the client's, and then be fired for it too.
+            let mut rest = entries.iter().enumerate().filter(|it| converting.iter().all(|own| own.1.at != it.0));
+            if rest.any(|(_, it)| it.kind == "trigger" && self.is_changed_by(it, &watched)) {
+                return None;
+            }
+        }
+        let renamed = converting.iter().map(|it| it.1.edited(Some(CONVERTING_TRIGGER), |_| {}));
+        let mut changes = Vec::from_iter(renamed);
+        for trigger in others.into_iter().filter(|it| uses_outputs(it)) {
+            changes.push(match trigger.is_after {
+                true => trigger.edited(None, |edits| {
+                    self.look_up(&trigger.tokens, &outputs, edits);
+                    self.extend_list(trigger, &converting, edits);
+                }),
+                // It may refuse the converted value, which isn't known until the second update.
+                false if trigger.write == Write::Update => trigger.edited(Some(STEPWISE_TRIGGER), |_| {}),
+                false => continue,
+            });
+        }
+        changes.sort_by_key(|it| it.0);
+        Some(changes)
+    }
+
+    /// `None` for any other trigger, and for one whose columns the client knows.
+    fn conversion(&self, trigger: &Trigger) -> Option<Conversion> {
+        let tokens = &trigger.tokens;
+        let mut at = tokens.until(3, |at| tokens.is(at, "BEGIN")).end + 1;
+        let statement = tokens.until(at, |_| false);
+        (trigger.is_after && tokens.is(statement.end + 1, "END")).then_some(())?;
+        let is_own = tokens.eat(&mut at, &["UPDATE"])
+            && tokens.eat_name(&mut at).eq_ignore_ascii_case(&self.name)
+            && tokens.eat(&mut at, &["SET"]);
+        let assignments = is_own.then(|| assignments(tokens, at))?;
+        let filter = assignments.last()?.1.end;
+        (tokens.is(filter, "WHERE") && self.picks_own_row(tokens, filter..statement.end)).then_some(())?;
+
+        let outputs = assignments.iter().flat_map(|it| &it.0).map(|it| self.column(it));
+        let (outputs, mut inputs) = (outputs.collect::<Option<Columns>>()?, Columns::new());
+        for (_, assignment) in assignments {
+            let mut read = &self.columns_in(tokens, assignment) - &outputs;
+            read.retain(|it| !self.stored.primary_key.contains(it));
+            (!read.is_empty()).then(|| inputs.extend(read))?;
+        }
+        let is_hidden = |it: &ColumnId| self.name_of(*it).starts_with(HIDDEN);
+        inputs.iter().chain(&outputs).any(is_hidden).then_some(Conversion { inputs, outputs })
+    }
+
+    fn picks_own_row(&self, tokens: &Tokens, filter: Span) -> bool {
+        let pins = |name: &str| {
+            tokens.level(filter.clone()).any(|at| {
+                let is_row = |at| tokens.names(at, "new") || tokens.names(at, "old");
+                let is_rows = |at| is_row(at) && tokens.is(at + 1, ".") && tokens.names(at + 2, name);
+                tokens.is_any(at, &["=", "==", "IS"])
+                    && tokens.names(at - 1, name)
+                    && (is_rows(at + 1) || is_rows(at - 3))
+            })
+        };
+        let key = &self.stored.primary_key;
+        !tokens.level(filter.clone()).any(|at| tokens.is(at, "OR"))
+            && (["rowid", "_rowid_", "oid"].into_iter().any(pins)
+                || !key.is_empty() && key.iter().all(|it| pins(&self.name_of(*it))))
+    }
+
+    /// Whether a trigger may set one of these columns, or take a row away.
+    fn is_changed_by(&self, trigger: &Entry, columns: &Columns) -> bool {
+        let tokens = Tokens::new(&trigger.sql);
+        let body = tokens.until(3, |at| tokens.is(at, "BEGIN")).end..tokens.all().end;
+        body.filter(|at| tokens.names(*at, &self.name)).any(|at| {
+            let is_deleted = tokens.follows(at, &["FROM"]) && tokens.follows(at - 1, &["DELETE"]);
+            let set = || assigned_columns(&tokens, at + 2).into_iter();
+            let is_watched = |name: String| self.column(&name).is_none_or(|it| columns.contains(&it));
+            is_deleted || tokens.follows(at, &["INTO"]) || tokens.is(at + 1, "SET") && set().any(is_watched)
+        })
+    }
+
+    /// Has a trigger read these columns of its new row from the table.
+    fn look_up(&self, tokens: &Tokens, columns: &Columns, edits: &mut Edits) {
+        let key = match self.stored.without_rowid() {
+            true => Vec::from_iter(self.stored.primary_key.iter().map(|it| quote(&self.name_of(*it)))),
+            false => vec![self.stored.rowid_name(self.names)],
+        };
+        let same = key.iter().map(|it| format!("{INTERNAL}row.{it} = NEW.{it}"));
+        let (table, same) = (quote(&self.name), Vec::from_iter(same).join(" AND "));
+        for at in tokens.all().filter(|at| tokens.names(*at, "new") && tokens.is(at + 1, ".")) {
+            if self.column(&tokens.name(at + 2)).is_some_and(|it| columns.contains(&it)) {
+                // The sign takes the column's affinity away, which `NEW` lacks too.
+                let column = tokens.word(at + 2);
+                let select = format!("SELECT {INTERNAL}row.{column} FROM {table} AS {INTERNAL}row WHERE {same}");
+                edits.replace(at..at + 3, format!(" (+({select})) "));
+            }
+        }
+    }
+
+    /// Has a trigger on updates of a converted column fire for updates of what that is computed from.
+    fn extend_list(&self, trigger: &Trigger, converting: &[(&Conversion, &Trigger)], edits: &mut Edits) {
+        let Some(list) = trigger.list.clone() else { return };
+        let listed = self.columns_in(&trigger.tokens, list.clone());
+        let mut all = listed.clone();
+        for _ in converting {
+            for (it, _) in converting.iter().filter(|it| it.1.write == Write::Update) {
+                if !it.outputs.is_disjoint(&all) {
+                    all.extend(&it.inputs);
+                }
+            }
+        }
+        if all != listed {
+            let added = commas(all.difference(&listed).map(|it| quote(&self.name_of(*it))));
+            edits.surround(list, "", format!(", {added} "));
+        }
+    }
+}
