@@ -189,7 +189,15 @@ impl Runner<'_, '_> {
             self.own_sql(&["BEGIN"])?;
             self.start_writing(true)?;
             let (handle, settings) = (&self.connection.handle, self.connection.key.settings);
-            settings.setting_aside(handle, || fates.settle(handle, lens.loose_keys()))?;
+            match settings.setting_aside(handle, || fates.settle(handle, lens.loose_keys())) {
+                Err(error)
+                    if error.sqlite_error_code() == Some(rusqlite::ErrorCode::ConstraintViolation) =>
+                {
+                    let message = format!("nothing of this request was applied, since {error}");
+                    return Err(Code::BadRequest.error(message).into());
+                }
+                settled => settled?,
+            }
             if fates.has_taken() {
                 let mut keys = lens.loose_keys().iter();
                 let found = keys.try_fold(false, |found, key| match found {

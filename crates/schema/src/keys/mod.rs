@@ -4,11 +4,13 @@ mod dropped;
 mod foreign;
 mod loose;
 mod unique;
+mod upkeep;
 
 pub use dropped::{Dropped, DroppedKey, may_drop};
 pub use foreign::{ForeignKey, OnDelete};
 pub use loose::{Fate, Fates, LooseKey};
 pub use unique::UniqueKey;
+pub use upkeep::Upkeep;
 
 use crate::names::column_mark;
 use crate::storage::{StoredColumn, StoredTable};

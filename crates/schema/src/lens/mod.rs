@@ -105,13 +105,14 @@ impl Lens {
         entries.extend(strays::guards(app, [newest, client])?);
         OtherCounters::hide_in_app(&mut entries, storage, [&newest.schema, &client.schema]);
         let dropped = app.dropped_since(newest.oldest_live, newest, storage)?;
+        let upkeep = app.unattended_upkeep(&dropped, &newest.schema)?;
         let schemas = [&newest.schema, &client.schema];
         let derived = kept_up::derived(&entries, storage, schemas)?;
         conversions::join_writes(&mut entries, storage, &client.schema);
         let has_other_rules = app.returning_for([newest, client]).is_some()
             || entries.iter().any(|it| it.name.starts_with(FORMER_TRIGGER));
         let mut lens = Self {
-            loose_keys: LooseKey::among(&dropped, storage, &client.schema),
+            loose_keys: LooseKey::among(&dropped, &upkeep, storage, &client.schema),
             serves_clients: true,
             ..Self::with_entries(storage, schemas, client.version, entries, has_other_rules)
         };

@@ -227,7 +227,7 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
         app
     };
     let mut app = with(&made);
-    cascades::check(&app)?;
+    cascades::check(&app, &storage)?;
     successors::check_passing_back(&app)?;
     if !migration.abandon_writes.is_empty() || !additions::moves_nothing(&events) {
         let abandoned = Vec::from_iter(successors::abandoned(&app, migration)?);

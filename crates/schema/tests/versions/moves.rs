@@ -293,6 +293,21 @@ fn a_table_that_a_cascade_reaches_is_not_dropped_from_under_its_index_or_total()
     }
 }
 
+/// The planted bug publishes as Tidewater 0.4.1 did.
+#[test]
+fn a_migration_may_not_cascade_into_a_table_that_was_dropped_from_under_its_index() {
+    let mut fleet = Fleet::new(&format!(
+        "{JOBS} CREATE VIRTUAL TABLE search USING fts5(title);
+         CREATE TRIGGER t AFTER DELETE ON jobs BEGIN DELETE FROM search WHERE rowid = old.id; END"
+    ));
+    plant(Some("drop-kept-up-tables"));
+    fleet.publish("DROP TABLE jobs");
+    plant(None);
+    fleet.publish("DELETE FROM leads; UPDATE sites SET name = 'North'");
+    assert!(fleet.refusal("DELETE FROM sites").contains("without firing"));
+    fleet.try_publish("DELETE FROM sites", Some(2)).unwrap();
+}
+
 #[test]
 fn an_own_trigger_serves_older_clients_once_its_table_is_dropped() {
     let mut fleet = Fleet::new(JOBS);

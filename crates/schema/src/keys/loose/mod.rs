@@ -6,7 +6,7 @@
 
 mod orphans;
 
-use super::{Dropped, ForeignKey, OnDelete};
+use super::{Dropped, ForeignKey, OnDelete, Upkeep};
 use crate::describe::{from_sqlite, to_sqlite};
 use crate::names::{Names, column_mark};
 use crate::sql::affinity::Affinity;
@@ -14,7 +14,7 @@ use crate::sql::{as_written, commas, quote};
 use crate::storage::{Storage, StoredColumn, StoredTable, TreeKey};
 use crate::upgrade::{STOP_DEFERRING, without_triggers};
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
-use rusqlite::{Connection, ErrorCode, Params, Row, params_from_iter};
+use rusqlite::{Connection, ErrorCode, Params, Row, ffi, params_from_iter};
 use std::collections::BTreeSet;
 use tidewater_model::schema::{Generated, Schema};
 use tidewater_model::{TableId, ValueRef};
@@ -51,6 +51,8 @@ pub struct LooseKey {
     /// Whether a child outlives its parent, with NULL for its key.
     empties: bool,
     has_triggers: bool,
+    /// Set if no child may be parted, as that would skip a trigger's [`Upkeep`].
+    refusal: Option<String>,
 }
 
 /// A child's column and its parent's, which are compared by the parent's type and collation.
@@ -164,7 +166,7 @@ impl Fates {
     }
 
     /// Brings the children in line. It needs an open transaction with foreign keys on, and may
-    /// delete the parents of other loose keys.
+    /// delete the parents of other loose keys. It fails with a constraint's error if children may not be parted.
     pub fn settle(&self, connection: &Connection, keys: &[LooseKey]) -> rusqlite::Result<()> {
         for key in keys.iter().filter(|key| self.of(key).next().is_some()) {
             let computed = key.formula.as_ref().map(|it| self.computed(connection, key, it));
@@ -183,7 +185,7 @@ impl Fates {
 impl LooseKey {
     /// Those of the `dropped` keys that `writer` lacks, and that its `storage` doesn't declare, with any that
     /// may have orphans.
-    pub(crate) fn among(dropped: &[Dropped], storage: &Storage, writer: &Schema) -> Vec<Self> {
+    pub(crate) fn among(dropped: &[Dropped], upkeep: &[Upkeep], storage: &Storage, writer: &Schema) -> Vec<Self> {
         if dropped.is_empty() {
             return Vec::new();
         }
@@ -194,7 +196,15 @@ impl LooseKey {
         let all = dropped.iter().zip(0..).filter_map(|(it, number)| {
             let is_declared = !is_loose(&it.key);
             (it.may_have_orphans || !is_declared).then_some(())?;
-            Some(Self { is_declared, ..Self::new(it, number, storage, &names)? })
+            let skipped = upkeep.iter().find(|skipped| skipped.key.joins_as(&it.key));
+            let refusal = skipped.map(|Upkeep { last, table, parent, kept, .. }| {
+                format!(
+                    "a deleted row of {parent} has rows in {table} of schema version {last}, whose triggers keep \
+                     {kept} up to date and don't fire for newer clients: delete it as a client of version \
+                     {last}, or retire that version"
+                )
+            });
+            Some(Self { is_declared, refusal, ..Self::new(it, number, storage, &names)? })
         });
         all.collect()
     }
@@ -232,6 +242,7 @@ impl LooseKey {
             identity,
             empties,
             has_triggers: storage.triggers.iter().any(|it| it.table == child.id),
+            refusal: None,
         })
     }
 
@@ -285,6 +296,13 @@ impl LooseKey {
     ) -> rusqlite::Result<()> {
         keys.chunks(VALUES_TO_A_STATEMENT / self.columns.len()).try_for_each(|keys| {
             let among = self.is_among(keys.len(), condition);
+            if let Some(refusal) = &self.refusal {
+                let children = format!("SELECT 1 FROM main.{} WHERE {among}", self.child_name);
+                if connection.prepare(&children)?.exists(bound(keys))? {
+                    let code = ffi::Error::new(ffi::SQLITE_CONSTRAINT_FOREIGNKEY);
+                    return Err(rusqlite::Error::SqliteFailure(code, Some(refusal.clone())));
+                }
+            }
             insist(connection, &format!("{} WHERE {among}", self.parting()), keys)
         })
     }

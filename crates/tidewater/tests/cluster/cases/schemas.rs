@@ -78,6 +78,7 @@ cases! {
     stop_strict_column_with_misfit_default_breaks_the_past,
     stop_update_corrupts_the_index_of_a_stored_json_column,
     wrong_added_stored_column_sees_a_subtype_on_null,
+    wrong_cascade_outdates_the_index_of_a_table_that_0_4_1_dropped,
     wrong_cascade_stores_a_retyped_key_unconverted,
     wrong_drop_table_hands_children_to_later_rows,
     wrong_feed_keeps_deleted_rows_after_a_change_of_key,
