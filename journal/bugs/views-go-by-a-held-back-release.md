@@ -8,7 +8,8 @@
 - **Later:** Another tester, also a model, found two gaps. A column's second retype still reached the database, as retyped columns were given the release's type and not its own.
   And a virtual column that took a dropped one's name went by the new formula, as only stored ones were paired. Both are paired now, and idle databases take such a release in the background.
 - **A wrong guess:** That the feed must be refused when that database upgrades, as for a changed formula. The column is new, so the upgrade restates its rows.
-- **Open:** In the table itself, analysts get NULL in a new stored column until the database upgrades.
+- **In the table itself,** analysts got NULL in a new stored column until the database upgraded. Such a query is now refused, by each database's version at its
+  snapshot. The first refusal looked only at releases that were held back, and so missed the seconds before an ordinary upgrade.
 - **Tried and thrown away:** Live scans computed that column for such databases, and its type took in their values. The case held. But one database's 7.5 made the column real,
   so another's `size / 2` went from 3 to 3.5, which would change past snapshots' answers. The search for that type reads every database, so after any purge a query of one
   database's stored column at an earlier moment got `ERASED`, where it had an answer. `history.` still had NULL, and Iceberg's files would too.

@@ -39,7 +39,7 @@ pub async fn other_versions(
     Ok(found)
 }
 
-/// Refuses to read a stored column of a database that is held back at a version in which it is virtual.
+/// Refuses to read a stored column of a database that is still at a version in which it is virtual.
 /// That database stores nothing for it, so the lake would give NULL.
 pub async fn check_all_stored(
     lake: &Lake,
@@ -48,20 +48,14 @@ pub async fn check_all_stored(
     scan: &Scan,
     view: View,
 ) -> Result<()> {
-    if app.held_back == Version(0) {
-        return Ok(());
-    }
     let mut suspects = Vec::new();
     for table in &app.version.schema.tables {
         for column in table.columns.iter().filter(|it| read.contains(&(table.id, it.id))) {
             let is_suspect = match column.generated {
-                Some(how) => how == Generated::Stored,
-                None if column.added_in <= Version(1) => false,
-                None => is_virtual_in(
-                    &*lake.version(scan.app, Version(column.added_in.0 - 1)).await?,
-                    table,
-                    column,
-                ),
+                Some(Generated::Virtual) => false,
+                None if app.held_back == Version(0) => false,
+                Some(Generated::Stored) if app.held_back > Version(0) => true,
+                _ => was_virtual(lake, app, table, column).await?,
             };
             suspects.extend(is_suspect.then_some((table, column)));
         }
@@ -70,22 +64,40 @@ pub async fn check_all_stored(
         return Ok(());
     }
     for number in by_version(lake, scan, view).await?.into_keys() {
-        if !(Version(1)..app.held_back).contains(&number) {
+        if !(Version(1)..app.version.version).contains(&number) {
             continue;
         }
         let version = lake.version(scan.app, number).await?;
         if let Some((table, column)) =
             suspects.iter().find(|it| is_virtual_in(&version, it.0, it.1))
         {
+            let (state, remedy) = match number < app.held_back {
+                true => ("is held back at", "Mend the databases that `tidewater schema status` lists"),
+                false => ("awaits its upgrade from", "Ask again, at a snapshot after that upgrade"),
+            };
             return Err(Code::BadRequest.error(format!(
-                "the column {} of {} is stored now, but a database that is held back at version {number} \
-                 still computes it, so the lake has no values for it there. Mend the databases that \
-                 `tidewater schema status` lists, or name only the others with _db IN (…)",
+                "the column {} of {} is stored now, but a database that {state} version {number} \
+                 still computes it, so the lake has no values for it there. {remedy}, or name only the \
+                 others with _db IN (…)",
                 column.name, table.name
             )));
         }
     }
     Ok(())
+}
+
+/// Whether the last column that had its name was virtual. A stored generated column is traced back
+/// through versions that lacked the name.
+async fn was_virtual(lake: &Lake, app: &App, table: &Table, column: &Column) -> Result<bool> {
+    for number in (1..column.added_in.0).rev().map(Version) {
+        let version = lake.version(app.version.app, number).await?;
+        let Some(then) = version.schema.table(table.id) else { break };
+        let has_name = then.columns.iter().any(|it| it.name.eq_ignore_ascii_case(&column.name));
+        if has_name || column.generated.is_none() {
+            return Ok(is_virtual_in(&version, table, column));
+        }
+    }
+    Ok(false)
 }
 
 fn is_virtual_in(version: &AppVersion, table: &Table, column: &Column) -> bool {

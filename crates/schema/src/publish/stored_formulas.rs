@@ -5,9 +5,13 @@
 
 use super::Mistake;
 use crate::copies::named;
+use tidewater_model::planted::planted;
 use tidewater_model::schema::{Generated, Schema};
 
 pub fn check(before: &Schema, after: &Schema) -> Result<(), Mistake> {
+    if planted("store-virtual-columns") {
+        return Ok(());
+    }
     for (old, new) in after.tables.iter().filter_map(|new| Some((before.table(new.id)?, new))) {
         let mut stored = new.columns.iter().filter(|it| it.generated == Some(Generated::Stored));
         let was_virtual = |name: &str| {

@@ -78,6 +78,7 @@ cases! {
     wrong_count_of_distinct_star_is_one,
     wrong_cursor_skips_rows_after_a_failed_fetch,
     wrong_cut_off_csv_looks_whole,
+    wrong_database_that_awaits_its_upgrade_has_null_for_a_column_that_became_stored,
     wrong_different_arrays_look_the_same_in_a_reply,
     wrong_exact_numeric_is_rounded_in_csv,
     wrong_first_element_of_a_jsonb_scalar_is_null,
