@@ -46,7 +46,9 @@ left out without being counted. Of 60 narrow restores, the planted bug `ignore-f
 - **The log shows every link.** It shows only those within one record. An independent tester found five histories in which a trigger read the damage in a later
   record, or looked for a row while that was deleted. Those are doubts now, in undos too.
 - **One table needs no `partly`.** A merge or a split ties rows of one table together. SQLite's program shows that, by opening the table twice.
-  We also tried doubting two updates of one column, for a transfer between rows. The recorded effects merge equal statements, and one `UPDATE` with a `CASE` does the same, so that is a stated limit.
+- **What no statement ties is independent.** A constant that is taken from one row and added to another is tied only in its author's mind. The recorded effects merge equal
+  statements, and one `UPDATE` with a `CASE` does the same, so a first try at doubting it was dropped. The rule is now turned round, and goes by the plan's statements: any undo
+  that is partial has the doubt, unless one statement made all the changes and treats each row alike. Doubting those too would make the commonest undo, of one bad `UPDATE`, need an option.
 - **Accepting `partly` leaves all that is downstream.** Under a cascade, one reused id would then have kept every child deleted. It leaves only what the release
   inserted or set, since only that can be a value's last copy.
 - **Delete the test for a `REPLACE` below a live row.** It is a proof and no guess, and without it every replaced parent loses its children. It stays. So do the images by which a row that a restore

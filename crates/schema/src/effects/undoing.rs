@@ -1,12 +1,17 @@
 //! What an undo needs to know of the migration that it undoes, and of those that came after.
 
+use super::lineage::written_table;
 use super::{Access, Effect, Effects};
 use crate::App;
+use crate::copies::named;
 use crate::plan::{Action, Merge, Plan, Stage};
 use crate::sql::Tokens;
 use crate::sql::copy::{CopyStatement, Source};
 use crate::sql::insert::Insert;
+use crate::sql::tokens::Span;
+use crate::sql::writes::assignments;
 use std::collections::BTreeSet;
+use tidewater_model::schema::{ObjectKind, Schema, Table};
 use tidewater_model::{Result, TableId, Version};
 
 impl Effects {
@@ -37,6 +42,25 @@ impl Effects {
 }
 
 impl App {
+    /// Whether some of a version's changes may be meant to balance others, as the two sides of a transfer are.
+    ///
+    /// Nothing records that. So they may, unless one statement made them all, and it treats each row alike.
+    /// Undoing some of those gives what that statement would have with a narrower `WHERE`.
+    pub fn may_balance_changes(&self, version: Version, counts: &dyn Fn(&Table) -> bool) -> Result<bool> {
+        let Some([before, after]) = self.steps(Version(version.0 - 1), version).next() else {
+            return Ok(false);
+        };
+        let mut changes = Vec::new();
+        for stage in Plan::of(&after)?.stages {
+            for step in &stage.steps {
+                if let Action::Run { sql, .. } = &step.action {
+                    changes.extend(treats_rows_alike(sql, [&before.schema, &stage.schema], counts));
+                }
+            }
+        }
+        Ok(!matches!(changes[..], [] | [true]))
+    }
+
     /// Whether a version's migration leaves the same rows if `writes` come before it or after it.
     pub fn commutes_with(&self, version: Version, writes: &Access) -> Result<bool> {
         let stages = Plan::of(&self.version(version).expect("a database has run it"))?.stages;
@@ -48,6 +72,37 @@ impl App {
             is_plain || all.written().next().is_none() || all.commutes_with(writes)
         }))
     }
+}
+
+/// Whether a statement only deletes rows, or sets cells from constants and their own values. `None` if it changes
+/// nothing that was there `before` its migration, in a table that `counts`.
+fn treats_rows_alike(sql: &str, [before, schema]: [&Schema; 2], counts: &dyn Fn(&Table) -> bool) -> Option<bool> {
+    let tokens = Tokens::new(sql);
+    tokens.is_any(0, &["WITH", "INSERT", "REPLACE", "UPDATE", "DELETE"]).then_some(())?;
+    let mut level = tokens.level(tokens.all());
+    let verb = level.find(|at| tokens.is_any(*at, &["INSERT", "REPLACE", "UPDATE", "DELETE"]))?;
+    let deletes = tokens.is(verb, "DELETE");
+    let name = if deletes { tokens.eat_name(&mut (verb + 2)) } else { written_table(&tokens)? };
+    let Some(table) = schema.table_named(&name) else {
+        // The triggers of a view may do anything.
+        let mut views = schema.objects.iter().filter(|it| it.kind == ObjectKind::View);
+        return views.any(|it| it.name.eq_ignore_ascii_case(&name)).then_some(false);
+    };
+    let had = before.table(table.id).filter(|it| counts(it))?;
+    if !tokens.is(verb, "UPDATE") {
+        return Some(deletes);
+    }
+    let mut all = assignments(&tokens, level.find(|at| tokens.is(*at, "SET"))? + 1);
+    let is_joined = all.last().is_some_and(|it| tokens.is(it.1.end, "FROM"));
+    let is_old = |name: &String| named(table, name).is_none_or(|it| had.columns.iter().any(|old| old.id == it.id));
+    all.retain(|it| it.0.iter().any(is_old));
+    let is_alike = |(columns, span): &(Vec<String>, Span)| {
+        !span.clone().filter(|at| !tokens.is_literal(*at)).any(|at| {
+            let is_other = named(table, &tokens.name(at)).is_some() && !columns.iter().any(|it| tokens.names(at, it));
+            is_other || tokens.is_any(at, &["SELECT", "rowid", "_rowid_", "oid"])
+        })
+    };
+    (!all.is_empty()).then(|| !is_joined && all.iter().all(is_alike))
 }
 
 /// Whether a rebuild takes every row, and gives no column another value than it had, NULLs aside. A

@@ -778,3 +778,24 @@ fn the_command_undoes_a_version_in_every_database_that_took_it() {
         assert_eq!(it.restore(body.clone()).unwrap_err().code, code, "{body}");
     }
 }
+
+#[test]
+fn one_side_of_a_transfer_goes_back_only_if_that_is_accepted() {
+    let cluster = cluster(1);
+    let schema = format!("{PRICES}; CREATE TABLE tills(id INTEGER PRIMARY KEY, cash INTEGER)");
+    let take = "UPDATE jobs SET price = price - 10 WHERE id = 1";
+    let give = "UPDATE jobs SET price = price + 10 WHERE id = 2";
+    for (name, release, is_doubted) in [
+        ("rows", format!("{take}; {give}"), true),
+        ("tables", format!("{take}; UPDATE tills SET cash = cash + 10"), true),
+        ("case", "UPDATE jobs SET price = price + iif(id = 1, -10, 10)".into(), true),
+        ("alike", format!("{DAMAGE}; ALTER TABLE jobs ADD tax; UPDATE jobs SET tax = 0"), false),
+    ] {
+        let it = Workspace::new(&cluster, name, &schema, &(jobs(2) + "; INSERT INTO tills VALUES (1, 0)"));
+        it.release(&release);
+        assert!(it.doubts(json!({"undo_upgrade": 2})).is_empty(), "{name}");
+        it.write("UPDATE jobs SET price = price + 1 WHERE id = 1");
+        assert_eq!(it.doubts(json!({"undo_upgrade": 2})) == ["partly"], is_doubted, "{name}");
+        assert_eq!(it.undo_despite(2, &["partly"]), json!([["jobs", 1]]));
+    }
+}

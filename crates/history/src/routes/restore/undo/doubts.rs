@@ -5,7 +5,7 @@ use super::references::Reference;
 use super::revert::{Reverting, Tried};
 use super::table::Part;
 use super::upgrade::Sides;
-use super::{Findings, Undo, Upgrade, Work, written};
+use super::{Findings, Undo, Upgrade, Work, is_stamp, written};
 use crate::releases::{ReleaseReport, TableReport, owner_name};
 use crate::routes::json;
 use crate::routes::restore::doubts::Doubt;
@@ -113,6 +113,7 @@ impl Work<'_> {
             owner_name(named.iter().find(|it| it.id == table.id).unwrap_or(table)).to_owned()
         };
         let (effects, mut doubts) = (self.app.effects(version)?, Vec::new());
+        let may_balance = self.app.may_balance_changes(version, &|it| !is_stamp(it))?;
         for (table, tried) in self.tables.iter().zip(all).filter(|it| !it.1.reverted.is_empty()) {
             let (id, name) = (table.rows.table.id, name_of(table.rows.table));
             let mut doubt = |doubt: &str, reason| doubts.push(Doubt::new(doubt, &name, reason));
@@ -140,6 +141,16 @@ impl Work<'_> {
                     "What version {version} did to {name} is linked with changes to {other} that \
                      don't all go back, so totals and copies may no longer match their rows. If you \
                      accept that, copies of the values that can't go back stay, and are listed"
+                );
+                doubt("partly", reason);
+            } else if let Some(other) =
+                written(sides, stored).find(|it| may_balance && !it.shadow && self.stays_in_part(it, all))
+            {
+                let reason = format!(
+                    "Some of what version {version} did to {name} goes back, while some of what it did \
+                     to {} stays. If the two belong together, as the sides of a transfer do, they \
+                     will no longer match",
+                    name_of(other)
                 );
                 doubt("partly", reason);
             }
