@@ -13,6 +13,9 @@ writes those columns too. A release that writes such a table anew [keeps them](c
 **Not taken:** Copying every stored column. Earlier releases left some stale in the lake, which computing them mends. For a
 column that is computed from the real -2^63, see [that bug](load-converts-a-real.md).
 
+**Since then,** the past keeps every stored value of a row that 0.4.0 or later wrote, and computes only older rows. So a fork and a restore now copy all of them from
+the past's file. They had still computed most, and so differed from their source wherever a fault of SQLite had been mended.
+
 **Data that it has reached:** The past is right from now on. Repeat a fork or a restore. If an earlier release rebuilt the table, the past
 has the value from before that, as analysts do, until the row is updated.
 

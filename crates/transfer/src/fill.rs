@@ -110,7 +110,8 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
                 if is_made(object) { copy()? } else { trial.with_own(object, copy)? }
             }
             None => {
-                let table = contents::table_sql_with(file, name, &copied_columns(file, name)?)?;
+                // Today's SQLite might compute other values than the source's did.
+                let table = contents::table_sql_with(file, name, &computed)?;
                 copy_rows(file, [&table; 2], fits, sink)?;
             }
         }

@@ -102,12 +102,18 @@ impl Generated {
     }
 }
 
-/// The stored generated columns whose values a load copies. It computes all others again.
+/// The stored generated columns that can't be computed again from their rows.
 pub fn copied_columns(file: &Connection, table: &str) -> Result<Vec<String>> {
     Ok(copied_clauses(file, table)?.into_iter().map(|(name, _)| name).collect())
 }
 
-/// The same, each with its `AS (…)`.
+/// All stored generated columns, each with its `AS (…)`.
+pub(crate) fn stored_clauses(file: &Connection, table: &str) -> Result<Vec<(String, String)>> {
+    let all = GeneratedColumns::of(file, table).map_err(unreadable)?.all;
+    Ok(all.into_iter().filter(|it| it.is_stored).map(|it| (it.name, it.clause)).collect())
+}
+
+/// Just the [`copied_columns`] of those.
 pub(crate) fn copied_clauses(file: &Connection, table: &str) -> Result<Vec<(String, String)>> {
     let columns = GeneratedColumns::of(file, table).map_err(unreadable)?;
     let copied = columns.with_dependents(|it| it.builds_json() || it.depends_on_its_time());

@@ -3,7 +3,7 @@
 use crate::batches::Inserts;
 use crate::contents;
 use crate::keys::borrowed;
-use crate::like::copied_clauses;
+use crate::like::{copied_clauses, stored_clauses};
 use crate::references::Reference;
 use crate::{Keys, Restore, Sink, Summary, TableSql, TableSummary, same_row, unreadable};
 use rusqlite::Connection;
@@ -42,8 +42,18 @@ pub enum Identity {
 }
 
 impl ComparedTable {
+    /// Its rows have their stored generated values, which today's SQLite might compute otherwise.
     pub fn new(file: &Connection, name: &str) -> Result<Self> {
-        let (given, copied): (Vec<_>, _) = copied_clauses(file, name)?.into_iter().unzip();
+        Self::with_generated(file, name, stored_clauses(file, name)?)
+    }
+
+    /// Its rows lack the generated values that can be computed again.
+    pub fn computing(file: &Connection, name: &str) -> Result<Self> {
+        Self::with_generated(file, name, copied_clauses(file, name)?)
+    }
+
+    fn with_generated(file: &Connection, name: &str, clauses: Vec<(String, String)>) -> Result<Self> {
+        let (given, copied): (Vec<_>, _) = clauses.into_iter().unzip();
         let sql = contents::table_sql_with(file, name, &given)?;
         let columns = [contents::columns(file, name)?.0, given].concat();
         let texts = |sql: &str| -> rusqlite::Result<Vec<String>> {

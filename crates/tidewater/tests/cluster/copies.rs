@@ -141,7 +141,7 @@ fn a_moment_that_a_later_constraint_rejects_can_be_forked_into_its_app() {
 }
 
 #[test]
-fn the_past_keeps_each_stored_value_and_a_copy_keeps_what_like_gave() {
+fn the_past_a_fork_and_a_restore_keep_each_stored_value() {
     let cluster = cluster(1);
     let client = cluster.client();
     let table = "CREATE TABLE t(code, matches AS (code LIKE 'a%'), small AS (matches) STORED,
@@ -159,7 +159,14 @@ fn the_past_keeps_each_stored_value_and_a_copy_keeps_what_like_gave() {
     assert_eq!(client.sql("acme", read).unwrap(), json!([[0, 9]]));
     assert_eq!(rows_at(&client, "acme", &now(), read), json!([[0, 9]]));
     printed(&cluster, &["db", "create", "copy", "--region", REGIONS[0], "--from", "acme"]);
-    assert_eq!(client.sql("copy", read).unwrap(), json!([[0, 3]]));
+    assert_eq!(client.sql("copy", read).unwrap(), json!([[0, 9]]));
+    let before = now();
+    for (write, only_deleted) in [("UPDATE t SET code = code", false), ("DELETE FROM t", true)] {
+        client.sql("copy", write).unwrap();
+        let restore = json!({"to": before, "only_deleted": only_deleted});
+        client.patiently(|it| it.post("/v1/history/copy/restore", restore.clone())).unwrap();
+        assert_eq!(client.sql("copy", read).unwrap(), json!([[0, 9]]), "{write}");
+    }
     for write in ["INSERT INTO t VALUES ('b')", "UPDATE t SET code = 'b'", "DELETE FROM t"] {
         let script = format!("PRAGMA case_sensitive_like = ON; {write}");
         assert!(client.script("acme", &script).unwrap_err().message.contains("uses LIKE"));
