@@ -26,8 +26,6 @@ pub struct Seats {
 
 /// A connection's place under the limit. A WebSocket keeps it after the upgrade.
 pub struct Seat {
-    /// Random, so that no other connection to any node has it.
-    pub id: u64,
     seats: Arc<Seats>,
     /// Its own, so that connections share no lock.
     closing: CancellationToken,
@@ -66,7 +64,6 @@ impl Seats {
         let _file = client_files::take(1)?;
         metrics::gauge!("tidewater_connections").increment(1);
         Some(Arc::new(Seat {
-            id: rand::random(),
             seats: self.clone(),
             closing: self.closing.child_token(),
             unsent_limit: Default::default(),

@@ -46,14 +46,7 @@ pub(crate) enum Call {
     /// An edge of 0.4.1 asks this for Turso's clients, and is refused.
     Since(Lsn, Option<Revision>),
     /// Replies `Delta` or `Generation`, for a file of libSQL's.
-    Frames {
-        lsn: Lsn,
-        generation: u32,
-        frame: u32,
-        /// The client's connection to the node that asks. It is zero from a node of 0.4.1.
-        #[serde(default)]
-        connection: u64,
-    },
+    Frames { lsn: Lsn, generation: u32, frame: u32 },
     /// Replies `Generation`, for a new file of libSQL's.
     Generation(Lsn),
     /// Replies `Pages`.
@@ -76,6 +69,10 @@ pub(crate) struct Delta {
     pub page_count: u32,
     /// They are numbered from zero.
     pub pages: Vec<u32>,
+    /// Whether the last page only repeats another, and is to stay outside the transaction. A node of 0.4.1
+    /// puts it inside, which costs its client a download.
+    #[serde(default)]
+    pub ends_open: bool,
 }
 
 /// A database that the home has just let a client read.

@@ -112,9 +112,9 @@ impl Copies {
     async fn answer(self: Arc<Self>, subject: Subject, call: Call) -> Result<Reply> {
         let reply = match call {
             Call::Since(..) => return Err(crate::turso::refusal()),
-            Call::Frames { lsn, generation, frame, connection } => {
+            Call::Frames { lsn, generation, frame } => {
                 let kept = self.reach(&subject, lsn).await?;
-                self.frames(&kept, subject.db, (generation, frame), connection).await?
+                self.frames(&kept, subject.db, (generation, frame)).await?
             }
             Call::Generation(lsn) => {
                 let kept = self.want(&subject, lsn);
@@ -176,13 +176,12 @@ impl Copies {
         kept: &Kept,
         db: DbId,
         place: (u32, u32),
-        connection: u64,
     ) -> Result<Reply> {
         let mut generations = kept.generations.lock().await;
         let now = std::time::Instant::now();
         let onward = loop {
             match kept
-                .with(|copy| generations.next(place, (connection, now), |held| copy.since(held)))?
+                .with(|copy| generations.next(place, now, |held| copy.since(held)))?
             {
                 Next::Send(delta) => return Ok(Reply::Delta(delta)),
                 Next::GoTo(generation) => break generation,

@@ -3,6 +3,11 @@
 //! The client counts the frames that it gets, and can only be sent on to the next generation. So the
 //! catalog gives each generation of a database to one copy, and the copy notes which revision each count
 //! of frames stands for. The first frames of a generation have every page.
+//!
+//! A client asks on until it gets nothing, which a busy database would never allow. But a request from where a
+//! transaction ended may begin a new sync, so it must get all that is new. A sync is therefore ended by one more
+//! frame, which is in no transaction. The client counts that until its sync ends and never stores it, so only the
+//! same sync can ask for the frame after it.
 
 use crate::calls::{Delta, Revision};
 use std::collections::{BTreeMap, HashMap};
@@ -23,12 +28,12 @@ pub const CLAIM_TIME: Duration = Duration::from_secs(3);
 const FOLLOW_UP_TIME: Duration = Duration::from_secs(1);
 /// A download has this long for each frame as well, before it counts as given up.
 const FRAME_TIME: Duration = Duration::from_millis(20);
-/// A client asks on until it gets nothing, which a busy database would never allow. So a sync ends after
-/// this many transactions, at a request on the connection that took the last. A sync that has broken off
-/// has lost its connection, so the next sync is not taken for its end.
+/// A sync is ended after this many transactions.
 const MOST_IN_A_ROW: u32 = 4;
-/// Behind a proxy that opens a connection for each request, a sync ends after this many.
-const MOST_ACROSS_CONNECTIONS: u32 = 64;
+/// A client that is sent to another generation with a frame left open panics. So a frame's number tells that
+/// even to a copy that doesn't know the generation: transactions leave clients at odd frames, and open
+/// frames at multiples of this.
+const OPEN_EVERY: u32 = 4;
 /// This many downloads from one frame may be given up before its clients must start anew.
 const MOST_GIVEN_UP: usize = 1;
 
@@ -42,8 +47,10 @@ pub struct Generations {
 /// Where a transaction has left clients, by the frame that they will ask for.
 struct Stop {
     revision: Revision,
-    /// On which connection and when the first was sent there, until one has asked.
-    sent: Option<(u64, Instant)>,
+    /// When the first was sent there, until one has asked.
+    sent: Option<Instant>,
+    /// How many were sent on by an open frame, and have yet to ask for the next.
+    ending: u32,
     /// How many transactions its sync had had by then.
     in_a_row: u32,
     /// From which frame and when the first few were sent there, since one last asked.
@@ -84,9 +91,12 @@ impl Generations {
     pub fn next(
         &mut self,
         (generation, frame): (u32, u32),
-        (connection, now): (u64, Instant),
+        now: Instant,
         since: impl FnOnce(Option<Revision>) -> Delta,
     ) -> Next {
+        if frame.is_multiple_of(OPEN_EVERY) {
+            return self.after_open_frame((generation, frame), since);
+        }
         let onward = self.all.keys().find(|it| **it > generation);
         let onward = onward.map_or(Next::NeedsGeneration, |it| Next::GoTo(*it));
         let Some(stops) = self.all.get_mut(&generation) else { return onward };
@@ -94,12 +104,8 @@ impl Generations {
         let mut delta = match stops.get_mut(&frame) {
             Some(stop) => {
                 stop.unanswered.clear();
-                if let Some((last, _)) = stop.sent.take().filter(|it| now < it.1 + FOLLOW_UP_TIME) {
+                if stop.sent.take().is_some_and(|sent| now < sent + FOLLOW_UP_TIME) {
                     in_a_row += stop.in_a_row;
-                    let is_same = last == connection;
-                    if in_a_row > if is_same { MOST_IN_A_ROW } else { MOST_ACROSS_CONNECTIONS } {
-                        return Next::GoTo(generation);
-                    }
                 }
                 since(Some(stop.revision))
             }
@@ -119,23 +125,48 @@ impl Generations {
         if has_ended && frame > self.prolonged_to {
             return onward;
         }
+        let ends_sync = in_a_row >= MOST_IN_A_ROW;
         loop {
             let end = frame + delta.pages.len() as u32;
-            let stop = stops.entry(end).or_insert(Stop {
-                revision: delta.revision,
-                sent: Some((connection, now)),
-                in_a_row,
-                unanswered: Vec::new(),
-            });
-            if stop.revision == delta.revision {
+            let fits = (end + 1).is_multiple_of(if ends_sync { OPEN_EVERY } else { 2 });
+            if fits && stops.get(&end).is_none_or(|it| it.revision == delta.revision) {
+                let stop = stops.entry(end).or_insert(Stop {
+                    revision: delta.revision,
+                    sent: (!ends_sync).then_some(now),
+                    ending: 0,
+                    in_a_row,
+                    unanswered: Vec::new(),
+                });
                 if stop.unanswered.iter().filter(|it| it.0 == frame).count() <= MOST_GIVEN_UP {
                     stop.unanswered.push((frame, now));
                 }
-                return Next::Send(delta);
+                stop.ending += u32::from(ends_sync);
+                delta.pages.extend(ends_sync.then_some(last_page));
+                return Next::Send(Delta { ends_open: ends_sync, ..delta });
             }
-            // That count stands for another revision, so a page goes twice.
+            // That count doesn't fit, or stands for another revision, so a page goes twice.
             delta.pages.push(last_page);
         }
+    }
+
+    fn after_open_frame(
+        &mut self,
+        (generation, frame): (u32, u32),
+        since: impl FnOnce(Option<Revision>) -> Delta,
+    ) -> Next {
+        let stop = self.all.get_mut(&generation).and_then(|it| it.get_mut(&frame.wrapping_sub(1)));
+        if let Some(stop) = stop.filter(|it| it.ending > 0) {
+            stop.ending -= 1;
+            stop.unanswered.clear();
+            return Next::GoTo(generation);
+        }
+        // Its copy is gone, or it has stored this place, as under 0.4.1. Every page is right for either, and
+        // leaves it where no copy has a stop, so that it goes on to a new generation.
+        let mut delta = since(None);
+        while delta.pages.len() as u32 % OPEN_EVERY != 2 {
+            delta.pages.push(0);
+        }
+        Next::Send(delta)
     }
 }
 
@@ -182,6 +213,8 @@ mod tests {
     struct Client {
         place: (u32, u32),
         holds: Option<Revision>,
+        /// Whether its sync has left a frame open.
+        is_open: bool,
     }
 
     #[test]
@@ -190,13 +223,13 @@ mod tests {
         let revision = Revision { copy: 1, writes: 0 };
         let since = |from: Option<Revision>| {
             let pages = (0..if from.is_some() { 0 } else { 6 }).collect();
-            Delta { revision, lsn: Default::default(), page_count: 6, pages }
+            Delta { revision, lsn: Default::default(), page_count: 6, pages, ends_open: false }
         };
         generations.add(1);
         let begun = Vec::from_iter((0..40).map(|client| {
             loop {
                 let (last, now) = (generations.last().unwrap(), start + CLAIM_TIME * client);
-                match generations.next((last, 1), (0, now), since) {
+                match generations.next((last, 1), now, since) {
                     Next::Send(_) => break last,
                     _ => generations.add(last + 1),
                 }
@@ -210,7 +243,7 @@ mod tests {
     fn no_client_is_taken_for_another_through_lost_replies_lost_copies_and_cloned_files() {
         for seed in 0..200 {
             let (mut random, now, mut claimed) = (StdRng::seed_from_u64(seed), Instant::now(), 1);
-            let mut clients = [Client { place: (1, 1), holds: None }; 5];
+            let mut clients = [Client { place: (1, 1), holds: None, is_open: false }; 5];
             let mut copies =
                 [0, 1].map(|copy| (Revision { copy, writes: 0 }, Generations::default()));
             let mut deltas = 0;
@@ -228,20 +261,27 @@ mod tests {
                     deltas += usize::from(from.is_some());
                     let count = from.map_or(6, |it| (revision.writes - it.writes).min(6) as u32);
                     let (lsn, pages) = (Default::default(), (0..count).collect());
-                    Delta { revision, lsn, page_count: 6, pages }
+                    Delta { revision, lsn, page_count: 6, pages, ends_open: false }
                 };
-                let (generation, frame) = client.place;
-                match generations.next(client.place, (0, now), since) {
+                let was_open = std::mem::take(&mut client.is_open);
+                let (generation, frame) = (client.place.0, client.place.1 + u32::from(was_open));
+                match generations.next((generation, frame), now, since) {
                     Next::NeedsGeneration => {
+                        assert!(!was_open, "seed {seed}");
                         claimed += 1;
                         generations.add(claimed);
                     }
                     _ if random.random_bool(0.2) => {}
-                    Next::GoTo(later) if later > generation => client.place = (generation + 1, 1),
-                    Next::GoTo(_) => {}
+                    Next::GoTo(later) if later > generation => {
+                        assert!(!was_open, "seed {seed}");
+                        client.place = (generation + 1, 1);
+                    }
+                    // Only the sync that has just had a transaction may be ended short of the newest.
+                    Next::GoTo(_) => assert!(was_open || client.holds == Some(revision), "seed {seed}"),
                     Next::Send(delta) => {
-                        client.place = (generation, frame + delta.pages.len() as u32);
-                        client.holds = Some(delta.revision);
+                        let stored = delta.pages.len() as u32 - u32::from(delta.ends_open);
+                        client.place = (generation, frame + stored);
+                        (client.holds, client.is_open) = (Some(delta.revision), delta.ends_open);
                     }
                 }
             }

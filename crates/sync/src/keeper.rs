@@ -46,7 +46,7 @@ impl Current {
         let pages = (0..).zip(&self.written_at);
         let pages = pages.filter(|(_, at)| held.is_none_or(|held| **at > held.writes));
         let page_count = self.written_at.len() as u32;
-        Delta { revision, lsn, page_count, pages: pages.map(|it| it.0).collect() }
+        Delta { revision, lsn, page_count, pages: pages.map(|it| it.0).collect(), ends_open: false }
     }
 
     pub fn pages_at(&self, wanted: Revision) -> Option<Arc<Pages>> {

@@ -29,16 +29,16 @@ pub async fn generation(synced: &Synced) -> Result<u32> {
 pub async fn frames(
     synced: Synced,
     (generation, frame): (u32, u32),
-    connection: u64,
 ) -> Result<Frames> {
     let delta =
-        match synced.ask(Call::Frames { lsn: synced.lsn, generation, frame, connection }).await? {
+        match synced.ask(Call::Frames { lsn: synced.lsn, generation, frame }).await? {
             Reply::Generation(generation) => return Ok(Frames::End { generation }),
             Reply::Delta(delta) => delta,
             Reply::Pages(_) => unreachable!("no pages were asked for"),
         };
     Ok(Frames::Transaction(synced.download(delta, |delta, place, page, out| {
-        let size_at_commit = if place + 1 == delta.pages.len() { delta.page_count } else { 0 };
+        let commits = place + 1 + usize::from(delta.ends_open) == delta.pages.len();
+        let size_at_commit = if commits { delta.page_count } else { 0 };
         out.extend((delta.pages[place] + 1).to_be_bytes());
         out.extend(size_at_commit.to_be_bytes());
         // The client makes its own salts and checksums.

@@ -179,7 +179,7 @@ impl Databases {
             return Box::pin(self.phone((&head, body), target, path, seat)).await;
         }
         if let Resource::Sync(path) = resource {
-            return Box::pin(self.sync(&head, &target, path, seat.id)).await;
+            return Box::pin(self.sync(&head, &target, path)).await;
         }
         if (resource, &head.method) == (Resource::Changes, &Method::GET) {
             return Box::pin(self.changes(&head, &target, seat)).await;

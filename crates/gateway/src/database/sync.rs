@@ -34,7 +34,6 @@ impl Databases {
         head: &Parts,
         target: &Target<'_>,
         path: SyncPath,
-        connection: u64,
     ) -> Result<Response> {
         let call = Call { databases: self, target, token: Headers::from(&head.headers).bearer() };
         call.rights()?;
@@ -43,7 +42,7 @@ impl Databases {
             (SyncPath::Frames { .. }, &Method::POST) => return Err(libsql::no_raw_pages()),
             (SyncPath::Frames { generation, first }, &Method::GET) => {
                 let frames = async {
-                    libsql::frames(call.admit().await?, (generation, first), connection).await
+                    libsql::frames(call.admit().await?, (generation, first)).await
                 };
                 match frames.await.map_err(libsql::after_a_write)? {
                     Frames::Transaction(frames) => binary(self.download(call.token, frames)),

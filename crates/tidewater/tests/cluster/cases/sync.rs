@@ -20,5 +20,6 @@ cases! {
     wrong_pulled_file_gives_out_a_used_autoincrement_key,
     wrong_sync_after_a_broken_one_succeeds_without_a_confirmed_write,
     wrong_sync_after_one_that_broke_at_its_fifth_request_brings_nothing,
+    wrong_sync_behind_a_proxy_that_shares_its_connection_brings_nothing,
     wrong_synced_file_keeps_lost_rows_after_a_restore_from_a_backup,
 }
