@@ -28,15 +28,30 @@ live node that didn't know that it had been ousted.
 After the committer is killed, queries of the newest snapshot wait for the takeover and rule 2, which is about 7 s. They didn't wait at all before. Queries at a snapshot or a time
 are unchanged, and so is `tidewater status`, which must be able to report on a lake with no committer.
 
-## What is still open
+## A store that takes no puts
 
-The manual promises that reads go on while the store takes no puts. So a node whose commits fail answers without a committer's word. Take two runs, in which `lake-1` is the committer:
+The manual promises that reads go on while the store takes no puts, and no jump can be committed then. At first a node whose commits failed simply answered. Take two runs, in
+which `lake-1` is the committer:
 
 - **A.** `lake-1` commits 12 and dies. The store fills.
 - **B.** `lake-1` commits 12, commits 13, tells a client of it, and dies before any other node hears of it. The store goes back to 12, and fills.
 
-`lake-2` sees the same in both, and says 12, which is wrong in B. I first offered this as a proof that nothing can help. An independent reader, which was a model, refuted that: a refusal is
-right in both runs, and `lake-1` could have had another node acknowledge 13 before it told anybody. So it is a trade-off. We keep the reads, since a full store is an ordinary fault and B takes
-three at once, and the known issues list it. That reader reproduced B, which is now `wrong_snapshot_falls_if_the_store_then_takes_no_puts`.
+`lake-2` saw the same in both, and said 12, which is wrong in B. I first offered this as a proof that nothing can help. An independent reader, which was a model, refuted that: a refusal is
+right in both runs, and `lake-1` could have had another node acknowledge 13 before it told anybody. That is now built (`witness.rs`), so that A still reads and B can't happen.
+
+5. The committer announces each commit to the other lake nodes, and gives its id to a client only once one has answered. If none does, it goes on alone after 4 s. Each node that is up has by then read
+   a commit that was never announced to it.
+6. Each node keeps the highest id that it knows in a file.
+7. A node whose commits fail answers if no node knows a higher id, and either all answer, or one has kept reading `head` since that very id was announced to it. The committer and another may not both be silent.
+
+| Option | Why not |
+| --- | --- |
+| Refuse whenever the committer is silent | A full store and one dead node would stop all queries of the present |
+| A committer with no witness refuses, or always waits 4 s | So would two dead nodes of three, or one of two, on a healthy store |
+| Take the edges' word | They hear only of snapshots that confirm their records |
+
+It costs one small call to each lake node and one write of 16 bytes for each commit. When the last other lake node dies, the committer's queries wait up to 4 s, once. On a full store, the
+newest snapshot is refused if the committer was cut off from the others before it died, or if all nodes restarted and one is still away. Until an update is finalized nothing is announced, so all
+lake nodes must answer there. It goes wrong only if every node that knew the id has also lost its disk.
 
 Rule 3 also takes the word of a node that has restarted. That is wrong only if it took over, committed, and restarted during the committer's stall, and the store was swapped in that time too.

@@ -25,7 +25,6 @@ KITS = HERE / "kits"
 CI_LISTS = HERE.parents[1] / "crates/tidewater/tests/cluster/cases"
 # The open bugs among the cases that CI leaves out, each with the text that it must fail with.
 OPEN_BUGS = {
-    "recovery/wrong_snapshot_falls_if_the_store_then_takes_no_puts": "snapshot fell",
     "cluster/stop_update_from_0_1_0_waits_for_a_drained_edge": "until it hears from us-east-1",
     "overload/stop_region_stays_slow_long_after_a_burst_that_filled_its_queues": "after the burst",
     "overload/stop_transaction_behind_a_websockets_bulk_load_is_rolled_back": "tx FAILED",

@@ -10,13 +10,16 @@
 
 use crate::manifest::Head;
 use crate::node::Call;
+use crate::witness::{Testimony, Witness};
 use futures::future::join_all;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
+use std::path::Path;
 use std::time::Duration;
 use tidewater_model::config::Role;
 use tidewater_model::home::{NodeCall, NodeStatus};
 use tidewater_model::lineage::Heard;
+use tidewater_model::updates::Since;
 use tidewater_model::{Code, NodeId, Result, SnapshotId, Timestamp};
 use tidewater_net::{Net, Service};
 use tokio::time::Instant;
@@ -31,9 +34,15 @@ pub(crate) struct Word {
     pub heard: Heard,
     is_sure: bool,
     has_run_on: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    testimony: Option<Since<4, Testimony>>,
 }
 
 impl Word {
+    pub fn testimony(&self) -> Option<Testimony> {
+        self.testimony.map(Since::into_inner)
+    }
+
     /// Whether the committer that `head` names stands behind it, if this is that node's answer.
     pub fn confirms(&self, head: &Head) -> bool {
         self.is_sure && self.has_run_on && self.heard.snapshot >= head.snapshot
@@ -54,6 +63,7 @@ pub(crate) enum Reign {
 pub(crate) struct Canvass {
     net: Net,
     knowledge: Mutex<Knowledge>,
+    witness: Mutex<Witness>,
     /// When the last canvass began. Callers that wait together share one.
     last: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -68,6 +78,8 @@ struct Knowledge {
     has_run_on: bool,
     /// Whether a commit has failed here since the newest snapshot that this node has seen.
     has_failed_to_commit: bool,
+    /// The snapshot at which that happened, if the lake nodes then showed that no higher id had been given out.
+    stuck_at: Option<SnapshotId>,
     last_seen: SnapshotId,
     reign: Reign,
 }
@@ -85,8 +97,18 @@ fn now() -> (Instant, Timestamp) {
 }
 
 impl Canvass {
-    pub fn new(net: Net) -> Self {
-        Self { net, knowledge: Mutex::default(), last: tokio::sync::Mutex::default() }
+    pub fn new(net: Net, folder: Option<&Path>) -> Self {
+        let witness = Mutex::new(Witness::open(folder));
+        Self { net, knowledge: Mutex::default(), witness, last: tokio::sync::Mutex::default() }
+    }
+
+    pub fn witness(&self) -> MutexGuard<'_, Witness> {
+        self.witness.lock()
+    }
+
+    pub fn testimony(&self) -> Testimony {
+        let (is_sure, testimony) = (self.knowledge.lock().is_sure(), self.witness().testimony);
+        Testimony { announced: testimony.announced.filter(|_| is_sure), ..testimony }
     }
 
     /// Notes a read of `head`. An empty store has the default one.
@@ -107,6 +129,10 @@ impl Canvass {
 
     pub fn failed_to_commit(&self) {
         self.knowledge.lock().has_failed_to_commit = true;
+    }
+
+    pub fn note_stuck_at(&self, snapshot: SnapshotId) {
+        self.knowledge.lock().stuck_at = Some(snapshot);
     }
 
     pub fn has_run_on(&self) -> bool {
@@ -133,11 +159,20 @@ impl Canvass {
         }
     }
 
-    /// The node that `head` names as the committer has run on only once its reign is known.
-    pub fn word(&self, heard: Heard, is_committer: bool) -> Word {
+    /// The node that `head` names as the committer has run on only once its reign is known, or it is known
+    /// to be stuck at the highest id. `head` is the latest that this node has seen.
+    pub fn word(&self, heard: Heard, head: &Head) -> Word {
+        let testimony = Since::new(head.version, self.testimony());
         let known = self.knowledge.lock();
-        let is_settled = !is_committer || known.reign == Reign::Known || known.has_failed_to_commit;
-        Word { heard, is_sure: known.is_sure(), has_run_on: known.has_run_on && is_settled }
+        let is_settled = head.committer != self.net.me()
+            || known.reign == Reign::Known
+            || known.stuck_at == Some(head.snapshot);
+        Word {
+            heard,
+            is_sure: known.is_sure(),
+            has_run_on: known.has_run_on && is_settled,
+            testimony,
+        }
     }
 
     /// Raises `heard` to what others know, if this node may have missed some of it. Fails if it still
@@ -152,11 +187,14 @@ impl Canvass {
         if last.is_none_or(|began| began <= asked) {
             *last = Some(Instant::now());
             let was_sure = is_sure();
+            if !was_sure {
+                self.witness().testimony.announced = None;
+            }
             let (words, mut by_edges) = futures::join!(self.ask_lake_nodes(), ask_edges(&self.net));
             let (mut known, mut heard) = (self.knowledge.lock(), heard.lock());
             // A silent node may have taken over in the time that this one has missed.
             if !was_sure && words.iter().any(Option::is_none) {
-                known.reign = Reign::Unbegun;
+                (known.reign, known.stuck_at) = (Reign::Unbegun, None);
             }
             by_edges.has_run_on &= known.has_failed_to_commit;
             for word in words.into_iter().flatten().chain([by_edges]) {
@@ -182,14 +220,18 @@ impl Canvass {
         self.ask_lake_nodes().await.into_iter().all(has_heard)
     }
 
-    async fn ask_lake_nodes(&self) -> Vec<Option<Word>> {
+    /// The other lake nodes.
+    pub fn others(&self) -> Vec<NodeId> {
         let (me, config) = (self.net.me(), self.net.config());
-        let others = config.with_role(Role::Lake).map(|it| it.id).filter(|id| *id != me);
-        join_all(others.map(|node| self.ask(node)).collect::<Vec<_>>()).await
+        config.with_role(Role::Lake).map(|it| it.id).filter(|id| *id != me).collect()
+    }
+
+    async fn ask_lake_nodes(&self) -> Vec<Option<Word>> {
+        join_all(self.others().into_iter().map(|node| self.ask(node)).collect::<Vec<_>>()).await
     }
 }
 
-fn answer_time(net: &Net, node: NodeId) -> Duration {
+pub(crate) fn answer_time(net: &Net, node: NodeId) -> Duration {
     ANSWER_TIME + 4 * net.round_trip(node)
 }
 
@@ -205,5 +247,5 @@ pub(crate) async fn ask_edges(net: &Net) -> Word {
     let heard = answers.iter().flatten().map(|status| status.heard).max().unwrap_or_default();
     let is_sure = answers.is_empty() || answers.iter().flatten().any(|it| !it.leading.is_empty());
     let has_run_on = answers.iter().flatten().any(|it| it.has_shipped.as_deref() == Some(&true));
-    Word { heard, is_sure, has_run_on }
+    Word { heard, is_sure, has_run_on, testimony: None }
 }

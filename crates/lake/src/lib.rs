@@ -33,6 +33,7 @@ mod reshard;
 mod routes;
 mod settings;
 mod stale;
+mod witness;
 mod write_off;
 
 pub use backup::{CheckedCopy, Depth, check_copy};
@@ -88,7 +89,7 @@ pub fn start(net: Net, store: Arc<dyn ObjectStore>) -> Lake {
 pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> Lake {
     let calls = net.serve_all(&[Service::Ship, Service::Lake]);
     let mut objects = Objects::new(store, options.config.cache.as_u64(), net.cluster());
-    objects.canvass = Some(canvass::Canvass::new(net.clone()));
+    objects.canvass = Some(canvass::Canvass::new(net.clone(), options.folder.as_deref()));
     let lake = Lake {
         objects: Arc::new(objects),
         net,

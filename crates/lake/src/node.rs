@@ -1,6 +1,6 @@
 //! The shell around [`protocol::Node`]: it feeds it calls and time, and does its I/O.
 
-use crate::canvass::{Canvass, Reign, ask_edges};
+use crate::canvass::{Reign, ask_edges};
 use crate::files::{Columns, bundle, encode_fresh, log};
 use crate::idle::Idle;
 use crate::inherited::Held;
@@ -27,6 +27,7 @@ use tidewater_model::config::Role;
 use tidewater_model::lineage::{Heard, Sender};
 use tidewater_model::planted::planted;
 use tidewater_model::shipping::Shipment;
+use tidewater_model::updates::Since;
 use tidewater_model::{DbId, Error, NodeId, ShardId, SnapshotId};
 use tidewater_net::{Incoming, Responder, Service};
 use tidewater_store::Limit;
@@ -54,6 +55,8 @@ pub(crate) enum Call {
     Compact(ShardId, crate::compact::Phase),
     /// Replies `Result<Stepped>`.
     Step(crate::compact::Errand),
+    /// The committer has committed this snapshot. Replies `()` once the node is its [witness](crate::witness).
+    Announce(Since<4, SnapshotId>),
 }
 
 pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
@@ -186,8 +189,12 @@ impl Lake {
             Call::Word => {
                 let head = self.objects.latest();
                 let heard = head.heard().max(*self.objects.heard.lock());
-                let is_committer = head.committer == self.net.me();
-                call.reply(&self.objects.canvass.as_ref()?.word(heard, is_committer));
+                call.reply(&self.objects.canvass.as_ref()?.word(heard, &head));
+                None
+            }
+            Call::Announce(snapshot) => {
+                self.objects.canvass.as_ref()?.witness().note_announced(*snapshot);
+                call.reply(&());
                 None
             }
             Call::Wake => {
@@ -246,11 +253,12 @@ impl Lake {
                         metrics::histogram!("tidewater_lake_commit_seconds")
                             .record(began.elapsed());
                         metrics::gauge!("tidewater_lake_snapshot").set(head.snapshot.0 as f64);
+                        self.after_commit(head);
                     }
                     Some(None) => {
                         tracing::info!(snapshot = %head.snapshot, "another node committed first")
                     }
-                    None => self.objects.canvass.iter().for_each(Canvass::failed_to_commit),
+                    None => self.after_failed_commit(),
                 }
                 Input::HeadPut(put.flatten())
             }

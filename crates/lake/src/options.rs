@@ -1,6 +1,7 @@
 //! What a lake node is told: its configuration, its clock, and the sizes at which compaction acts.
 
 use crate::FindGap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::Timestamp;
@@ -15,6 +16,8 @@ pub struct Options {
     pub follows: Option<Net>,
     /// Without it, a group of 0.2.0 or earlier is taken to be in step with the store.
     pub find_gap: Option<FindGap>,
+    /// Where the node keeps the highest snapshot id that it knows, across restarts.
+    pub folder: Option<PathBuf>,
     pub clock: Arc<dyn Fn() -> Timestamp + Send + Sync>,
     /// How long a read waits for history to be complete.
     pub patience: Duration,
@@ -48,13 +51,15 @@ impl Options {
     pub fn following(net: &Net) -> Self {
         let timed = net.clone();
         let clock = Arc::new(move || timed.now());
-        Self { follows: Some(net.clone()), clock, ..Self::new(net.config().lake.clone()) }
+        let folder = Some(net.my_config().dir.clone());
+        Self { follows: Some(net.clone()), folder, clock, ..Self::new(net.config().lake.clone()) }
     }
 
     pub fn new(config: LakeConfig) -> Self {
         Self {
             config,
             follows: None,
+            folder: None,
             find_gap: None,
             clock: Arc::new(Timestamp::now),
             patience: Duration::from_secs(10),

@@ -96,7 +96,10 @@ impl Vacated {
 
 impl App {
     /// The columns of `client` that the releases after it, up to `newest`, have moved.
-    pub(crate) fn departures(&self, versions @ [client, newest]: [&AppVersion; 2]) -> Result<Vec<Departure>> {
+    pub(crate) fn departures(
+        &self,
+        versions @ [client, newest]: [&AppVersion; 2],
+    ) -> Result<Vec<Departure>> {
         match self.path(client.version, newest.version).any(|it| self.changes_rows(it)) {
             true => self.departures_among(&Vacated::all(versions)?, versions),
             false => Ok(Vec::new()),
@@ -117,7 +120,9 @@ impl App {
         for it in vacated.iter().filter(|it| has(&client.schema, it.place)) {
             let (from, mut heirs) = (it.place, tracer.heirs(it.place, client)?);
             let is_in_successor = |heir: &Place| it.successors.contains(&heir.0);
-            heirs.retain(|heir, _| it.is_dropped || is_in_successor(heir) || Some(*heir) == it.namesake);
+            heirs.retain(|heir, _| {
+                it.is_dropped || is_in_successor(heir) || Some(*heir) == it.namesake
+            });
             let with_table = it.is_without_table || heirs.keys().any(is_in_successor);
             departures.extend((!heirs.is_empty()).then_some(Departure { from, with_table, heirs }));
         }

@@ -171,18 +171,11 @@ impl Copies {
         Ok(kept)
     }
 
-    async fn frames(
-        &self,
-        kept: &Kept,
-        db: DbId,
-        place: (u32, u32),
-    ) -> Result<Reply> {
+    async fn frames(&self, kept: &Kept, db: DbId, place: (u32, u32)) -> Result<Reply> {
         let mut generations = kept.generations.lock().await;
         let now = std::time::Instant::now();
         let onward = loop {
-            match kept
-                .with(|copy| generations.next(place, now, |held| copy.since(held)))?
-            {
+            match kept.with(|copy| generations.next(place, now, |held| copy.since(held)))? {
                 Next::Send(delta) => return Ok(Reply::Delta(delta)),
                 Next::GoTo(generation) => break generation,
                 Next::NeedsGeneration => {}

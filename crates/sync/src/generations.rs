@@ -277,7 +277,9 @@ mod tests {
                         client.place = (generation + 1, 1);
                     }
                     // Only the sync that has just had a transaction may be ended short of the newest.
-                    Next::GoTo(_) => assert!(was_open || client.holds == Some(revision), "seed {seed}"),
+                    Next::GoTo(_) => {
+                        assert!(was_open || client.holds == Some(revision), "seed {seed}")
+                    }
                     Next::Send(delta) => {
                         let stored = delta.pages.len() as u32 - u32::from(delta.ends_open);
                         client.place = (generation, frame + stored);

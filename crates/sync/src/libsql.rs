@@ -26,16 +26,12 @@ pub async fn generation(synced: &Synced) -> Result<u32> {
     }
 }
 
-pub async fn frames(
-    synced: Synced,
-    (generation, frame): (u32, u32),
-) -> Result<Frames> {
-    let delta =
-        match synced.ask(Call::Frames { lsn: synced.lsn, generation, frame }).await? {
-            Reply::Generation(generation) => return Ok(Frames::End { generation }),
-            Reply::Delta(delta) => delta,
-            Reply::Pages(_) => unreachable!("no pages were asked for"),
-        };
+pub async fn frames(synced: Synced, (generation, frame): (u32, u32)) -> Result<Frames> {
+    let delta = match synced.ask(Call::Frames { lsn: synced.lsn, generation, frame }).await? {
+        Reply::Generation(generation) => return Ok(Frames::End { generation }),
+        Reply::Delta(delta) => delta,
+        Reply::Pages(_) => unreachable!("no pages were asked for"),
+    };
     Ok(Frames::Transaction(synced.download(delta, |delta, place, page, out| {
         let commits = place + 1 + usize::from(delta.ends_open) == delta.pages.len();
         let size_at_commit = if commits { delta.page_count } else { 0 };

@@ -213,9 +213,12 @@ impl Restore<'_> {
             let is_there = now.iter().any(|it| it.has_rows() && it.name == object.name);
             let mut rows = None;
             // If a formula has changed since, the rows that come back take today's.
-            for read in [ComparedTable::new, ComparedTable::computing].into_iter().filter(|_| is_there) {
+            for read in
+                [ComparedTable::new, ComparedTable::computing].into_iter().filter(|_| is_there)
+            {
                 // The unique values that count are today's.
-                let [was, is] = [read(self.wanted, &object.name)?, read(self.current, &object.name)?];
+                let [was, is] =
+                    [read(self.wanted, &object.name)?, read(self.current, &object.name)?];
                 rows = rows.or((is.sql == was.sql && is.copied == was.copied).then_some(is));
             }
             if rows.is_some() && object.kind == "shadow" && !stays(object, [now, then]) {

@@ -52,7 +52,11 @@ impl ComparedTable {
         Self::with_generated(file, name, copied_clauses(file, name)?)
     }
 
-    fn with_generated(file: &Connection, name: &str, clauses: Vec<(String, String)>) -> Result<Self> {
+    fn with_generated(
+        file: &Connection,
+        name: &str,
+        clauses: Vec<(String, String)>,
+    ) -> Result<Self> {
         let (given, copied): (Vec<_>, _) = clauses.into_iter().unzip();
         let sql = contents::table_sql_with(file, name, &given)?;
         let columns = [contents::columns(file, name)?.0, given].concat();

@@ -7,7 +7,7 @@ The planted bug publishes as 0.4.1 did. The second app takes two releases for it
 import os
 import signal
 
-from harness import Failure, finish, until
+from harness import finish, until
 from nodes import ask_lake, find, send_signal, three_regions
 from schemas_kit import rebuild
 
@@ -19,10 +19,8 @@ APPS = {"two": ["ALTER TABLE bills DROP size", STORED], "one": [STORED]}
 with three_regions("--lakes", 1) as c:
 
     def sizes(app: str, region: str, at: int | None = None) -> object:
-        try:
-            return ask_lake(c, app, f"SELECT size FROM bills WHERE _db = '{app}-{region}'", at)["rows"]
-        except Failure as failure:
-            return failure.message
+        reply = ask_lake(c, app, f"SELECT size FROM bills WHERE _db = '{app}-{region}'", at)
+        return reply.get("failure", reply["rows"])
 
     def snapshot(app: str) -> int:
         return int(ask_lake(c, app, "SELECT net FROM bills")["snapshot"])

@@ -7,7 +7,7 @@ that was committed before it began. That holds whichever request the last one br
 from functools import partial
 
 from harness import cluster, finish
-from live_kit import LIBSQL_JS, LIBSQL_PY
+from live_kit import LIBSQL_JS, LIBSQL_PYTHON
 from nodes import find, kill, start
 from phones_kit import Phone
 from replica_proxy_kit import SharingProxy
@@ -29,7 +29,7 @@ with cluster("--lakes", 1) as c:
     c.create("acme", "field")
     c.rows("acme", "INSERT INTO jobs VALUES (1, 0)")
     proxy = SharingProxy(c)
-    for number, client in enumerate([LIBSQL_JS, LIBSQL_PY]):
+    for number, client in enumerate([LIBSQL_JS, LIBSQL_PYTHON]):
         replica = Phone(c, client, "acme/schema/1", f"replica-{number}", proxy.url)
         replica.pull()
         for passed, last in [*((it, "break") for it in range(5)), (0, "pass"), (4, "restart")]:

@@ -72,7 +72,9 @@ pub async fn check_all_stored(
             suspects.iter().find(|it| is_virtual_in(&version, it.0, it.1))
         {
             let (state, remedy) = match number < app.held_back {
-                true => ("is held back at", "Mend the databases that `tidewater schema status` lists"),
+                true => {
+                    ("is held back at", "Mend the databases that `tidewater schema status` lists")
+                }
                 false => ("awaits its upgrade from", "Ask again, at a snapshot after that upgrade"),
             };
             return Err(Code::BadRequest.error(format!(

@@ -191,7 +191,8 @@ impl Runner<'_, '_> {
             let (handle, settings) = (&self.connection.handle, self.connection.key.settings);
             match settings.setting_aside(handle, || fates.settle(handle, lens.loose_keys())) {
                 Err(error)
-                    if error.sqlite_error_code() == Some(rusqlite::ErrorCode::ConstraintViolation) =>
+                    if error.sqlite_error_code()
+                        == Some(rusqlite::ErrorCode::ConstraintViolation) =>
                 {
                     let message = format!("nothing of this request was applied, since {error}");
                     return Err(Code::BadRequest.error(message).into());

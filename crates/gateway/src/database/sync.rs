@@ -41,9 +41,8 @@ impl Databases {
             _ if target.moment.is_some() => return Err(no_past()),
             (SyncPath::Frames { .. }, &Method::POST) => return Err(libsql::no_raw_pages()),
             (SyncPath::Frames { generation, first }, &Method::GET) => {
-                let frames = async {
-                    libsql::frames(call.admit().await?, (generation, first)).await
-                };
+                let frames =
+                    async { libsql::frames(call.admit().await?, (generation, first)).await };
                 match frames.await.map_err(libsql::after_a_write)? {
                     Frames::Transaction(frames) => binary(self.download(call.token, frames)),
                     Frames::End { generation } => {

@@ -19,7 +19,9 @@ impl App {
         let effects = self.effects(version)?;
         let statements = effects.statements.iter().filter(|it| !it.is_copy).map(|it| &it.own);
         let mut uses = statements.filter(|it| {
-            it.reads.contains(&place) || it.updates.contains(&place) || it.deletes.contains(&place.0)
+            it.reads.contains(&place)
+                || it.updates.contains(&place)
+                || it.deletes.contains(&place.0)
         });
         if uses.next().is_none_or(|first| first.reads.contains(&place)) {
             return Ok(false);
@@ -31,7 +33,8 @@ impl App {
                 if let Some(deletes) = clears(&tokens, &stage.schema, place) {
                     let picks = |at| tokens.is_any(at, &["WHERE", "LIMIT", "IGNORE"]);
                     let is_joined = |at| !deletes && tokens.is(at, "FROM");
-                    let takes_all = !tokens.level(tokens.all()).any(|at| picks(at) || is_joined(at));
+                    let takes_all =
+                        !tokens.level(tokens.all()).any(|at| picks(at) || is_joined(at));
                     return Ok(takes_all && (deletes || !with_rows));
                 }
             }

@@ -46,7 +46,11 @@ impl App {
     ///
     /// Nothing records that. So they may, unless one statement made them all, and it treats each row alike.
     /// Undoing some of those gives what that statement would have with a narrower `WHERE`.
-    pub fn may_balance_changes(&self, version: Version, counts: &dyn Fn(&Table) -> bool) -> Result<bool> {
+    pub fn may_balance_changes(
+        &self,
+        version: Version,
+        counts: &dyn Fn(&Table) -> bool,
+    ) -> Result<bool> {
         let Some([before, after]) = self.steps(Version(version.0 - 1), version).next() else {
             return Ok(false);
         };
@@ -76,7 +80,11 @@ impl App {
 
 /// Whether a statement only deletes rows, or sets cells from constants and their own values. `None` if it changes
 /// nothing that was there `before` its migration, in a table that `counts`.
-fn treats_rows_alike(sql: &str, [before, schema]: [&Schema; 2], counts: &dyn Fn(&Table) -> bool) -> Option<bool> {
+fn treats_rows_alike(
+    sql: &str,
+    [before, schema]: [&Schema; 2],
+    counts: &dyn Fn(&Table) -> bool,
+) -> Option<bool> {
     let tokens = Tokens::new(sql);
     tokens.is_any(0, &["WITH", "INSERT", "REPLACE", "UPDATE", "DELETE"]).then_some(())?;
     let mut level = tokens.level(tokens.all());
@@ -94,11 +102,14 @@ fn treats_rows_alike(sql: &str, [before, schema]: [&Schema; 2], counts: &dyn Fn(
     }
     let mut all = assignments(&tokens, level.find(|at| tokens.is(*at, "SET"))? + 1);
     let is_joined = all.last().is_some_and(|it| tokens.is(it.1.end, "FROM"));
-    let is_old = |name: &String| named(table, name).is_none_or(|it| had.columns.iter().any(|old| old.id == it.id));
+    let is_old = |name: &String| {
+        named(table, name).is_none_or(|it| had.columns.iter().any(|old| old.id == it.id))
+    };
     all.retain(|it| it.0.iter().any(is_old));
     let is_alike = |(columns, span): &(Vec<String>, Span)| {
         !span.clone().filter(|at| !tokens.is_literal(*at)).any(|at| {
-            let is_other = named(table, &tokens.name(at)).is_some() && !columns.iter().any(|it| tokens.names(at, it));
+            let is_other = named(table, &tokens.name(at)).is_some()
+                && !columns.iter().any(|it| tokens.names(at, it));
             is_other || tokens.is_any(at, &["SELECT", "rowid", "_rowid_", "oid"])
         })
     };

@@ -43,7 +43,8 @@ impl App {
                 // One that SQLite can't compile keeps nothing up.
                 let access = triggered.by_trigger(table, trigger, |id| key.columns.contains(&id));
                 let access = access.unwrap_or_default();
-                let reads_key = key.columns.iter().any(|id| access.reads.contains(&(table.id, *id)));
+                let reads_key =
+                    key.columns.iter().any(|id| access.reads.contains(&(table.id, *id)));
                 let is_skipped = match Write::firing(&trigger.sql) {
                     Write::Insert => false,
                     Write::Update => !deletes && reads_key,
@@ -69,8 +70,13 @@ impl App {
 
     /// Those of these keys, of which `newest` has taken none over. It has if the dropped table's copy has a
     /// trigger that names what was kept.
-    pub(crate) fn unattended_upkeep(&self, dropped: &[Dropped], newest: &Schema) -> Result<Vec<Upkeep>> {
-        let lasts = BTreeSet::from_iter(dropped.iter().filter(|it| it.with_table).map(|it| it.last_known));
+    pub(crate) fn unattended_upkeep(
+        &self,
+        dropped: &[Dropped],
+        newest: &Schema,
+    ) -> Result<Vec<Upkeep>> {
+        let lasts =
+            BTreeSet::from_iter(dropped.iter().filter(|it| it.with_table).map(|it| it.last_known));
         let mut found = Vec::new();
         for [last, next] in lasts.into_iter().flat_map(|it| self.steps(it, it.next())) {
             for upkeep in self.skipped_upkeep([&last, &next])? {

@@ -104,7 +104,9 @@ impl Table<'_> {
     }
 
     fn columns_in(&self, tokens: &Tokens, span: Span) -> Columns {
-        span.filter(|at| !tokens.is_literal(*at)).filter_map(|at| self.column(&tokens.name(at))).collect()
+        span.filter(|at| !tokens.is_literal(*at))
+            .filter_map(|at| self.column(&tokens.name(at)))
+            .collect()
     }
 
     /// The entries to change, in order. `None` if the table is to keep SQLite's own behaviour.
@@ -114,7 +116,9 @@ impl Table<'_> {
         let all = Vec::from_iter(all.map(|it| (self.conversion(&it), it)));
         let goes_back = |one: &Conversion| {
             let mut others = all.iter().filter_map(|it| it.0.as_ref());
-            others.any(|it| !it.inputs.is_disjoint(&one.outputs) && !it.outputs.is_disjoint(&one.inputs))
+            others.any(|it| {
+                !it.inputs.is_disjoint(&one.outputs) && !it.outputs.is_disjoint(&one.inputs)
+            })
         };
         // A declared trigger with no way back may be any rule of the newest version's.
         let (mut converting, mut others) = (Vec::new(), Vec::new());
@@ -138,7 +142,10 @@ impl Table<'_> {
             let formulas = outputs.iter().filter_map(|it| self.stored.column(*it)?.formula());
             watched.extend(formulas.flat_map(|it| self.stored.inputs(&it)).map(|it| it.id));
             // They would read its change in the place of the client's, and then be fired for it too.
-            let mut rest = entries.iter().enumerate().filter(|it| converting.iter().all(|own| own.1.at != it.0));
+            let mut rest = entries
+                .iter()
+                .enumerate()
+                .filter(|it| converting.iter().all(|own| own.1.at != it.0));
             if rest.any(|(_, it)| it.kind == "trigger" && self.is_changed_by(it, &watched)) {
                 return None;
             }
@@ -152,7 +159,9 @@ impl Table<'_> {
                     self.extend_list(trigger, &converting, edits);
                 }),
                 // It may refuse the converted value, which isn't known until the second update.
-                false if trigger.write == Write::Update => trigger.edited(Some(STEPWISE_TRIGGER), |_| {}),
+                false if trigger.write == Write::Update => {
+                    trigger.edited(Some(STEPWISE_TRIGGER), |_| {})
+                }
                 false => continue,
             });
         }
@@ -171,7 +180,8 @@ impl Table<'_> {
             && tokens.eat(&mut at, &["SET"]);
         let assignments = is_own.then(|| assignments(tokens, at))?;
         let filter = assignments.last()?.1.end;
-        (tokens.is(filter, "WHERE") && self.picks_own_row(tokens, filter..statement.end)).then_some(())?;
+        (tokens.is(filter, "WHERE") && self.picks_own_row(tokens, filter..statement.end))
+            .then_some(())?;
 
         let outputs = assignments.iter().flat_map(|it| &it.0).map(|it| self.column(it));
         let (outputs, mut inputs) = (outputs.collect::<Option<Columns>>()?, Columns::new());
@@ -188,7 +198,8 @@ impl Table<'_> {
         let pins = |name: &str| {
             tokens.level(filter.clone()).any(|at| {
                 let is_row = |at| tokens.names(at, "new") || tokens.names(at, "old");
-                let is_rows = |at| is_row(at) && tokens.is(at + 1, ".") && tokens.names(at + 2, name);
+                let is_rows =
+                    |at| is_row(at) && tokens.is(at + 1, ".") && tokens.names(at + 2, name);
                 tokens.is_any(at, &["=", "==", "IS"])
                     && tokens.names(at - 1, name)
                     && (is_rows(at + 1) || is_rows(at - 3))
@@ -207,15 +218,20 @@ impl Table<'_> {
         body.filter(|at| tokens.names(*at, &self.name)).any(|at| {
             let is_deleted = tokens.follows(at, &["FROM"]) && tokens.follows(at - 1, &["DELETE"]);
             let set = || assigned_columns(&tokens, at + 2).into_iter();
-            let is_watched = |name: String| self.column(&name).is_none_or(|it| columns.contains(&it));
-            is_deleted || tokens.follows(at, &["INTO"]) || tokens.is(at + 1, "SET") && set().any(is_watched)
+            let is_watched =
+                |name: String| self.column(&name).is_none_or(|it| columns.contains(&it));
+            is_deleted
+                || tokens.follows(at, &["INTO"])
+                || tokens.is(at + 1, "SET") && set().any(is_watched)
         })
     }
 
     /// Has a trigger read these columns of its new row from the table.
     fn look_up(&self, tokens: &Tokens, columns: &Columns, edits: &mut Edits) {
         let key = match self.stored.without_rowid() {
-            true => Vec::from_iter(self.stored.primary_key.iter().map(|it| quote(&self.name_of(*it)))),
+            true => {
+                Vec::from_iter(self.stored.primary_key.iter().map(|it| quote(&self.name_of(*it))))
+            }
             false => vec![self.stored.rowid_name(self.names)],
         };
         let same = key.iter().map(|it| format!("{INTERNAL}row.{it} = NEW.{it}"));
@@ -224,14 +240,21 @@ impl Table<'_> {
             if self.column(&tokens.name(at + 2)).is_some_and(|it| columns.contains(&it)) {
                 // The sign takes the column's affinity away, which `NEW` lacks too.
                 let column = tokens.word(at + 2);
-                let select = format!("SELECT {INTERNAL}row.{column} FROM {table} AS {INTERNAL}row WHERE {same}");
+                let select = format!(
+                    "SELECT {INTERNAL}row.{column} FROM {table} AS {INTERNAL}row WHERE {same}"
+                );
                 edits.replace(at..at + 3, format!(" (+({select})) "));
             }
         }
     }
 
     /// Has a trigger on updates of a converted column fire for updates of what that is computed from.
-    fn extend_list(&self, trigger: &Trigger, converting: &[(&Conversion, &Trigger)], edits: &mut Edits) {
+    fn extend_list(
+        &self,
+        trigger: &Trigger,
+        converting: &[(&Conversion, &Trigger)],
+        edits: &mut Edits,
+    ) {
         let Some(list) = trigger.list.clone() else { return };
         let listed = self.columns_in(&trigger.tokens, list.clone());
         let mut all = listed.clone();

@@ -55,7 +55,8 @@ impl Stray {
                 continue;
             }
             let held = |(place, heir): (&Place, &Heir)| {
-                let place = [heir.first, *place].into_iter().find(|it| has(&version.schema, *it))?;
+                let place =
+                    [heir.first, *place].into_iter().find(|it| has(&version.schema, *it))?;
                 (heir.copied_in <= version.version).then_some((place, *heir))
             };
             let begun = |it: &Departure| Departure {

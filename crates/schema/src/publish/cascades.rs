@@ -11,10 +11,13 @@ use tidewater_model::{TableId, Version};
 pub fn check(app: &App, storage: &Storage) -> Result<(), Mistake> {
     let last = Version(app.newest().0 - 1);
     let is_checked = last >= app.oldest_live() && !planted("drop-kept-up-tables");
-    let Some([previous, newest]) = app.steps(last, app.newest()).next().filter(|_| is_checked) else {
+    let Some([previous, newest]) = app.steps(last, app.newest()).next().filter(|_| is_checked)
+    else {
         return Ok(());
     };
-    if let Some(Upkeep { table, parent, trigger, kept, .. }) = app.skipped_upkeep([&previous, &newest])?.first() {
+    if let Some(Upkeep { table, parent, trigger, kept, .. }) =
+        app.skipped_upkeep([&previous, &newest])?.first()
+    {
         return Err(Mistake::new(format!(
             "version {last} is live and would break: once {table} is dropped, a newer client's \
              delete from {parent} reaches its rows without firing the trigger {trigger}, which keeps \
@@ -29,7 +32,8 @@ pub fn check(app: &App, storage: &Storage) -> Result<(), Mistake> {
     // An earlier version of Tidewater may have published such a drop.
     let (effects, dropped) =
         (app.effects(newest.version)?, app.dropped_since(app.oldest_live(), &newest, storage)?);
-    let mut losing = Vec::<TableId>::from_iter(effects.changes().flat_map(|it| it.removes.iter().copied()));
+    let mut losing =
+        Vec::<TableId>::from_iter(effects.changes().flat_map(|it| it.removes.iter().copied()));
     for _ in &dropped {
         let reached = dropped.iter().map(|it| &it.key).filter(|it| losing.contains(&it.parent));
         let reached = Vec::from_iter(reached.map(|it| it.child).filter(|it| !losing.contains(it)));

@@ -211,8 +211,7 @@ pub fn assignments(tokens: &Tokens, start: usize) -> Vec<(Vec<String>, Span)> {
     let ends = ["FROM", "WHERE", "RETURNING", "ORDER", "LIMIT", "ON"];
     let all =
         tokens.until(start, |at| tokens.is_any(at, &ends) && !tokens.follows(at, &["DISTINCT"]));
-    let columns =
-        |at| if tokens.is(at, "(") { tokens.names_in(at) } else { vec![tokens.name(at)] };
+    let columns = |at| if tokens.is(at, "(") { tokens.names_in(at) } else { vec![tokens.name(at)] };
     tokens.list(all).into_iter().map(|it| (columns(it.start), it)).collect()
 }
 

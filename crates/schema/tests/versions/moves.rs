@@ -335,7 +335,9 @@ fn triggers_that_came_after_the_copy_need_another_copy() {
 #[test]
 fn a_copy_without_triggers_is_stale_however_its_older_clients_are_retired() {
     let again = "UPDATE jobs SET cents = price * 100;";
-    for (retired_before, retire_before) in [(None, Some(2)), (None, Some(4)), (Some(2), None), (Some(3), Some(4))] {
+    for (retired_before, retire_before) in
+        [(None, Some(2)), (None, Some(4)), (Some(2), None), (Some(3), Some(4))]
+    {
         let mut fleet = Fleet::new(JOBS);
         fleet.publish(CONVERT);
         fleet.sql(1, "INSERT INTO jobs(id, price) VALUES (1, 5)");
@@ -372,7 +374,11 @@ fn a_second_copy_counts_only_if_nothing_of_the_first_survives_it() {
         (CONVERT, format!("{set} coalesce(cents, price * 100)"), false),
         (CONVERT, format!("{set} price * 100 FROM sites"), false),
         (CONVERT, format!("UPDATE jobs SET site = cents; {set} ifnull(site, price * 100)"), false),
-        (CONVERT, rebuild("title, price, site, cents", "title, price, site, ifnull(cents, price)"), false),
+        (
+            CONVERT,
+            rebuild("title, price, site, cents", "title, price, site, ifnull(cents, price)"),
+            false,
+        ),
         (split, "UPDATE jobs SET (a, b) = (price / 10, price % 10)".into(), true),
         (split, "UPDATE jobs SET a = price / 10".into(), false),
         (COPY, format!("DELETE FROM tasks; INSERT {fill}"), true),
@@ -381,13 +387,21 @@ fn a_second_copy_counts_only_if_nothing_of_the_first_survives_it() {
         (COPY, format!("REPLACE {fill}"), false),
         (COPY, format!("INSERT {fill} WHERE id NOT IN (SELECT id FROM tasks)"), false),
         (COPY, format!("DELETE FROM tasks WHERE urgent; INSERT OR IGNORE {fill}"), false),
-        (COPY, "UPDATE tasks SET title = (SELECT title FROM jobs WHERE id = tasks.id)".into(), false),
+        (
+            COPY,
+            "UPDATE tasks SET title = (SELECT title FROM jobs WHERE id = tasks.id)".into(),
+            false,
+        ),
     ] {
         let drop = if first == COPY { "DROP TABLE jobs" } else { DROP };
         let mut fleet = Fleet::new(JOBS);
         fleet.publish(first);
         let refusal = fleet.try_publish(&format!("{second}; {drop}"), Some(3)).err();
-        assert_eq!(refusal.map(|it| it.cause.contains("may lack")), (!is_whole).then_some(true), "{second}");
+        assert_eq!(
+            refusal.map(|it| it.cause.contains("may lack")),
+            (!is_whole).then_some(true),
+            "{second}"
+        );
     }
     // The triggers come too late, and so does a copy of the missing rows beside them.
     let mut fleet = Fleet::new(JOBS);
@@ -616,11 +630,20 @@ fn triggers_that_test_or_correct_a_converted_value_see_an_older_clients_write() 
     let total = "INSERT INTO log VALUES (500); CREATE TRIGGER total AFTER UPDATE OF cents ON jobs
         BEGIN UPDATE log SET what = what + new.cents - old.cents; END;";
     for (rule, expected) in [
-        ("BEFORE UPDATE ON jobs WHEN new.cents < 0 BEGIN SELECT RAISE(ABORT, 'negative')", "500|500"),
-        ("AFTER UPDATE ON jobs WHEN new.cents < 0 BEGIN UPDATE jobs SET cents = 0 WHERE id = new.id", "0|0"),
+        (
+            "BEFORE UPDATE ON jobs WHEN new.cents < 0 BEGIN SELECT RAISE(ABORT, 'negative')",
+            "500|500",
+        ),
+        (
+            "AFTER UPDATE ON jobs WHEN new.cents < 0 BEGIN UPDATE jobs SET cents = 0 WHERE id = new.id",
+            "0|0",
+        ),
     ] {
         let mut fleet = expanded();
-        fleet.publish(&format!("{} {total} CREATE TRIGGER rule {rule}; END", contract("price", "cents")));
+        fleet.publish(&format!(
+            "{} {total} CREATE TRIGGER rule {rule}; END",
+            contract("price", "cents")
+        ));
         assert_eq!(fleet.try_sql(1, "UPDATE jobs SET price = -1").is_ok(), expected == "0|0");
         assert_eq!(fleet.sql(3, "SELECT cents, what FROM jobs, log"), expected);
     }

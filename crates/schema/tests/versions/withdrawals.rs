@@ -181,7 +181,11 @@ fn a_withdrawal_gives_children_back_only_to_the_same_parents() {
         (all("name", "upper(name)") + "DROP TABLE t", "DELETE FROM u WHERE id = 2", true),
         (all("name", "upper(name)"), "REPLACE INTO u VALUES (1, 'SOUTH')", false),
         (other("name") + "INSERT INTO u SELECT 3 - id, name FROM t", "SELECT 1", false),
-        (all("name", "name") + &in_step("t", "u") + &in_step("u", "t"), "UPDATE u SET name = 'N'", true),
+        (
+            all("name", "name") + &in_step("t", "u") + &in_step("u", "t"),
+            "UPDATE u SET name = 'N'",
+            true,
+        ),
         (all("name", "name") + &in_step("t", "u"), "REPLACE INTO u VALUES (1, 'South')", false),
         (some("North"), "INSERT INTO u VALUES (2, 'South')", true),
         (some("North") + "DROP TABLE t", "REPLACE INTO u VALUES (1, 'South')", false),

@@ -163,7 +163,7 @@ fn the_past_a_fork_and_a_restore_keep_each_stored_value() {
     let before = now();
     for (write, only_deleted) in [("UPDATE t SET code = code", false), ("DELETE FROM t", true)] {
         client.sql("copy", write).unwrap();
-        let restore = json!({"to": before, "only_deleted": only_deleted});
+        let restore = json!({"at": before, "only_deleted": only_deleted});
         client.patiently(|it| it.post("/v1/history/copy/restore", restore.clone())).unwrap();
         assert_eq!(client.sql("copy", read).unwrap(), json!([[0, 9]]), "{write}");
     }

@@ -791,7 +791,12 @@ fn one_side_of_a_transfer_goes_back_only_if_that_is_accepted() {
         ("case", "UPDATE jobs SET price = price + iif(id = 1, -10, 10)".into(), true),
         ("alike", format!("{DAMAGE}; ALTER TABLE jobs ADD tax; UPDATE jobs SET tax = 0"), false),
     ] {
-        let it = Workspace::new(&cluster, name, &schema, &(jobs(2) + "; INSERT INTO tills VALUES (1, 0)"));
+        let it = Workspace::new(
+            &cluster,
+            name,
+            &schema,
+            &(jobs(2) + "; INSERT INTO tills VALUES (1, 0)"),
+        );
         it.release(&release);
         assert!(it.doubts(json!({"undo_upgrade": 2})).is_empty(), "{name}");
         it.write("UPDATE jobs SET price = price + 1 WHERE id = 1");

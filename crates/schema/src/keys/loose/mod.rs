@@ -185,7 +185,12 @@ impl Fates {
 impl LooseKey {
     /// Those of the `dropped` keys that `writer` lacks, and that its `storage` doesn't declare, with any that
     /// may have orphans.
-    pub(crate) fn among(dropped: &[Dropped], upkeep: &[Upkeep], storage: &Storage, writer: &Schema) -> Vec<Self> {
+    pub(crate) fn among(
+        dropped: &[Dropped],
+        upkeep: &[Upkeep],
+        storage: &Storage,
+        writer: &Schema,
+    ) -> Vec<Self> {
         if dropped.is_empty() {
             return Vec::new();
         }

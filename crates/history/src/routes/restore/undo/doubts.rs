@@ -143,8 +143,8 @@ impl Work<'_> {
                      accept that, copies of the values that can't go back stay, and are listed"
                 );
                 doubt("partly", reason);
-            } else if let Some(other) =
-                written(sides, stored).find(|it| may_balance && !it.shadow && self.stays_in_part(it, all))
+            } else if let Some(other) = written(sides, stored)
+                .find(|it| may_balance && !it.shadow && self.stays_in_part(it, all))
             {
                 let reason = format!(
                     "Some of what version {version} did to {name} goes back, while some of what it did \
