@@ -155,7 +155,8 @@ async fn state_after(shared: &Shared, db: DbId, cursor: Lsn) -> Result<Database>
             None => {}
         }
     }
-    Err(refusal)
+    // A fork's skip is among the records that load it, which all come with its first one's snapshot.
+    if cursor == Lsn(1) { Ok(from) } else { Err(refusal) }
 }
 
 async fn state_at_deletion(Shared { lake, .. }: &Shared, db: DbId) -> Result<Database> {

@@ -12,6 +12,7 @@ cases! {
     stop_deletes_after_a_failed_change_of_key_end_the_apps_stream,
     stop_erasure_ends_the_apps_stream_after_an_update_under_another_key,
     stop_feed_is_stuck_on_a_value_that_was_mended_before_a_formula,
+    stop_fork_under_a_reused_name_refuses_its_first_cursor,
     stop_held_back_default_ends_the_apps_stream_after_a_failed_change_of_key,
     stop_listener_cannot_resume_at_an_edge_that_restarted_while_cut_off,
     stop_listener_of_a_reused_name_cannot_resume_without_the_catalog,
