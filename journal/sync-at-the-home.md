@@ -49,11 +49,20 @@ take all four kinds of write, and two take none. The rule errs towards rejecting
 ## libSQL's replicas
 
 A replica asks for frames until it is told that there are none, so on a busy database the server must end a sync. It took any request within a second of the
-fourth download for that sync's last, even if the sync had broken off and another had begun. A broken sync has lost its connection, so the server now requires the same
-one. Behind a proxy that shares connections, the two requests are still the same, and no answer suits both.
+fourth download for that sync's last, even if the sync had broken off and another had begun. Telling the two by their connection failed behind a proxy that shares
+connections. [An open frame](bugs/libsql-sync-misleads.md) now gives the last request a number of its own.
 
-A replica's script with a `PRAGMA` never leaves the client, and Python's `Connection.executescript` drops the `SQLITE_READONLY`. We recorded a Python replica's
-requests for `info` and `export`: they have only `Host` and `Authorization`. So the server can neither see the script, nor refuse Python's replicas without refusing Node's.
+A replica's script with a `PRAGMA` never leaves the client, and Python's `Connection.executescript` drops the `SQLITE_READONLY`. No server can mend or refuse that. Take two runs:
+
+- **A.** A Python program loses the reply to its first `info`, connects again, syncs, runs such a script, commits and syncs. Its write is lost unless something is refused.
+- **B.** A JavaScript program connects, syncs, reads and syncs. The manual promises to serve it.
+
+Both send the same six requests, equal in every header and with no body. `promise_replicas_script_with_a_pragma_is_unseen_by_the_server` records and compares them, so a
+client that begins to give itself away fails that test. We first thought the two clients alike without the lost reply. They aren't: JavaScript's asks for `info` twice, to choose its protocol.
+Counting those would refuse a JavaScript client behind a balancer, and still serve A.
+
+The server does choose the file. A writable one would take the script, and a later sync could then be made to fail. But JavaScript's scripts would lose their error, and a program that ends after its
+commit sends nothing more. This argument has not been checked independently.
 
 ## Python's libsql
 

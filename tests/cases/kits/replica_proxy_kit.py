@@ -15,6 +15,7 @@ class SharingProxy:
     def __init__(self, c: Cluster) -> None:
         # It is called before each request for frames, and says whether to pass that on.
         self.before_frames: Callable[[], bool] = lambda: True
+        self.replies_to_lose = 0
         # Each request's line, headers and body.
         self.requests: list[str] = []
         upstream, lock, proxy = HTTPConnection(urlsplit(c.url).netloc), threading.Lock(), self
@@ -32,6 +33,10 @@ class SharingProxy:
                     upstream.request(self.command, self.path, body or None, dict(self.headers))
                     reply = upstream.getresponse()
                     data = reply.read()
+                if proxy.replies_to_lose:
+                    proxy.replies_to_lose -= 1
+                    self.close_connection = True
+                    return
                 self.send_response(reply.status)
                 self.send_header("Content-Length", str(len(data)))
                 self.end_headers()
