@@ -237,6 +237,12 @@ fn rollout(reply: &Value) -> String {
     let mut parts = vec![headline(&field(reply, "name"), reply)];
     parts.extend(reply["rollout"].is_object().then(|| progress(&reply["rollout"])));
     parts.push(table::records(&columns, &versions));
+    if let Some(idle) = reply["awaiting_a_request"].as_u64().filter(|it| *it > 0) {
+        parts.push(format!(
+            "The upgrade of {} changes no row, so it waits for the next request there.",
+            table::count(idle, "idle database")
+        ));
+    }
     parts.push(
         "A group forgets its clients' use when its leader changes, so later use may be unknown."
             .into(),

@@ -13,6 +13,7 @@ use tidewater_model::rollout::Halt;
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Code, DbId, Epoch, Result, Timestamp, Version};
 use tidewater_schema::FOR_OLDER_VERSIONS;
+use tidewater_threads::workers::{self, Priority};
 
 /// How long a retirement waits for a group that doesn't say whether it has a database that is stuck.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -26,6 +27,8 @@ pub struct Overview {
     /// Unless the newest version was simply published for all databases.
     rollout: Option<Reach>,
     versions: Vec<VersionUse>,
+    /// The databases whose upgrade changes and tests no row, and so waits for their next request.
+    awaiting_a_request: u64,
     failed_upgrades: Vec<FailedUpgrade>,
     /// Their databases aren't counted.
     groups_not_answering: Vec<String>,
@@ -158,6 +161,13 @@ impl Control {
             Some(course) => self.rows_changed(&reports, newest.app, course.version).await?,
             None => 0,
         };
+        let (app, counts) = (versions.clone(), databases.clone());
+        let awaiting_a_request = workers::run(Priority::Client, move || {
+            let is_held = app.rollout().is_some_and(|it| it.holds_back());
+            let waits = |on: Version| !is_held && on < app.newest() && !app.reads_rows(on);
+            counts.iter().filter(|it| waits(*it.0)).map(|it| it.1).sum()
+        });
+        let awaiting_a_request = awaiting_a_request.await;
         let versions = versions.stored_from(Version(1)).map(|version| VersionUse {
             version: version.version,
             published_at: version.published_at.to_string(),
@@ -180,6 +190,7 @@ impl Control {
             locked: newest.locked,
             oldest_live: newest.oldest_live,
             versions: versions.collect(),
+            awaiting_a_request,
             failed_upgrades: failed_upgrades(&reports).collect(),
             groups_not_answering: groups_where(&reports, Option::is_none),
             groups_behind: groups_where(&reports, |status| {

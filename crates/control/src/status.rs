@@ -164,11 +164,12 @@ impl Control {
         }));
         let profiles = checkups.values().flat_map(|it| &it.profile);
         let update = listed.map(|it| self.versions_seen(it, &layout, &survey, profiles));
-        let (returned, stalled, overdue, using_libsql) = futures::join!(
+        let (returned, stalled, overdue, using_libsql, slow_sweeps) = futures::join!(
             self.returned(&survey, &layout),
             self.stalled(&survey),
             self.overdue_erasures(),
-            self.apps_using_python_libsql()
+            self.apps_using_python_libsql(),
+            self.slow_sweeps(&survey)
         );
         problems
             .extend(overdue.map(|what| Problem { what, remedy: "mend what it waits for".into() }));
@@ -179,7 +180,7 @@ impl Control {
             checkups,
             up,
             problems: Vec::new(),
-            warnings: Vec::new(),
+            warnings: slow_sweeps,
         };
         findings.check_links(self.net().me(), &peers);
         findings.check_disputes();
@@ -767,6 +768,7 @@ mod disputes;
 mod leases;
 mod residency;
 mod stopping;
+mod sweeps;
 #[cfg(test)]
 mod tests;
 mod versions;
