@@ -182,8 +182,7 @@ impl Follower {
 
     async fn next_page(&mut self) -> Result<Arc<Page>> {
         loop {
-            let inbox = self.subscription.inbox.clone();
-            let heard = inbox.heard();
+            let heard = self.subscription.inbox.heard();
             let withdrawn = heard.withdrawn.filter(|it| Some(*it) > self.outlasted);
             if self.wanted.version.is_some_and(|it| it < heard.oldest_live || Some(it) <= withdrawn)
             {
@@ -193,6 +192,8 @@ impl Follower {
             if let Some(page) = self.page.take().filter(|page| page.memory.check().is_ok()) {
                 return Ok(self.page.insert(page).clone());
             }
+            // A refresh replaces the subscription, and nothing stirs the old one.
+            let inbox = self.subscription.inbox.clone();
             let page = match inbox.take(self.cursor) {
                 (Some(page), _) => page,
                 (_, heard) if self.cursor < heard.last.max(self.standing.position.lsn) => {

@@ -14,6 +14,7 @@ cases! {
     stop_replica_killed_in_a_sync_never_syncs_again,
     stop_replica_stops_syncing_while_the_catalog_is_away,
     stop_replicas_migrate_is_told_to_use_migrate fails with "foreign keys stay on",
+    stop_replicas_never_sync_again_after_a_later_release_is_withdrawn,
     wrong_damaged_copy_on_a_lake_node_is_pulled_as_sound,
     wrong_import_of_a_phones_file_brings_its_notes,
     wrong_older_replica_computes_a_generated_column_by_its_old_formula,
