@@ -13,7 +13,9 @@ from schemas_kit import rebuild
 
 os.environ["TIDEWATER_PLANT"] = "store-virtual-columns"
 FIRST = "CREATE TABLE bills(id INTEGER PRIMARY KEY, net INT, size INT AS (net + 2))"
-STORED = rebuild("bills", "(id INTEGER PRIMARY KEY, net INT, size INT AS (net + 2) STORED)", "id, net")
+STORED = rebuild(
+    "bills", "(id INTEGER PRIMARY KEY, net INT, size INT AS (net + 2) STORED)", "id, net"
+)
 APPS = {"two": ["ALTER TABLE bills DROP size", STORED], "one": [STORED]}
 
 with three_regions("--lakes", 1) as c:

@@ -13,7 +13,9 @@ with cluster("--lakes", 1) as c:
         try:
             with DIRECT.open(f"{c.url}/db/acme/changes?after=1", timeout=30) as reply:
                 events = (json.loads(it[5:]) for it in reply if it.startswith(b"data:"))
-                return [it["key"] for it in next(it["changes"] for it in events if it.get("changes"))]
+                return [
+                    it["key"] for it in next(it["changes"] for it in events if it.get("changes"))
+                ]
         except urllib.error.HTTPError as error:
             return error.read().decode()
 

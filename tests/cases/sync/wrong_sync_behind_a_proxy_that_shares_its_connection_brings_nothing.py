@@ -39,7 +39,9 @@ with cluster("--lakes", 1) as c:
             home = c.rows("acme", VISITS)
             replica.pull()
             if (got := replica.sql(VISITS)) < home:
-                finish(False, f"after a sync {client} reads {got}, and the home had {home} before it")
+                finish(
+                    False, f"after a sync {client} reads {got}, and the home had {home} before it"
+                )
             assert replica.sql("PRAGMA integrity_check") == [["ok"]]
         proxy.before_frames = lambda: True
         replica.pull()
