@@ -26,6 +26,16 @@ pub async fn generation(synced: &Synced) -> Result<u32> {
     }
 }
 
+/// The body of a reply to `GET /info`. The client takes any status but 200 for an older server, and then spoils its
+/// file by trying another protocol. So a passing failure stands in the number's place, where the client quotes it.
+pub fn info(generation: Result<u32>) -> Result<serde_json::Value> {
+    let generation = match generation {
+        Err(error) if error.code.is_transient() => format!("{}: {error}", error.code.name()).into(),
+        generation => serde_json::Value::from(generation?),
+    };
+    Ok(serde_json::json!({"current_generation": generation}))
+}
+
 pub async fn frames(synced: Synced, (generation, frame): (u32, u32)) -> Result<Frames> {
     let delta = match synced.ask(Call::Frames { lsn: synced.lsn, generation, frame }).await? {
         Reply::Generation(generation) => return Ok(Frames::End { generation }),

@@ -52,8 +52,8 @@ impl Databases {
                 }
             }
             (SyncPath::Info, &Method::GET) => {
-                let generation = libsql::generation(&call.admit().await?).await?;
-                respond::json(StatusCode::OK, json!({"current_generation": generation}).to_string())
+                let generation = async { libsql::generation(&call.admit().await?).await };
+                respond::json(StatusCode::OK, libsql::info(generation.await)?.to_string())
             }
             (SyncPath::Export, &Method::GET) => binary(libsql::empty_file().into()),
             _ => return Err(no_such_path()),

@@ -11,6 +11,7 @@ cases! {
     promise_sync_marks_outlast_faults_and_restores,
     promise_tursos_clients_are_refused_by_name,
     stop_own_view_of_an_older_replica_breaks_at_a_rename,
+    stop_replica_first_opened_while_the_lake_is_away_never_syncs,
     stop_replica_killed_in_a_sync_never_syncs_again,
     stop_replica_stops_syncing_while_the_catalog_is_away,
     stop_replicas_migrate_is_told_to_use_migrate fails with "foreign keys stay on",
