@@ -5,8 +5,9 @@
 - **Cause:** Every client's delete cascades into a dropped table, but only clients that know the table have its triggers.
 - **Fix:** Publishing refuses to drop such a table while a live version has it (`publish/cascades.rs`). A trigger that only adds to a log, or
   writes the parent or the table's own copy, doesn't count.
-- **Drops that 0.4.1 or earlier published:** The same function (`keys/upkeep.rs`) tells each newer client's lens which keys have such a trigger. A delete is refused
-  if it really reaches a row, so saving a parent again or deleting a childless one still works. It isn't if the table's copy has a trigger for that index by now. Refusing
+- **Drops that 0.4.1 or earlier published:** The same function (`keys/upkeep.rs`) tells each newer client's lens which keys have such a trigger, and the lens gets a trigger
+  on the dropped table that refuses their action. So deleting a childless parent still works. A first try refused only where a home parts children itself, and so missed the cascades that SQLite runs.
+  Nothing is refused if the table's copy has a trigger for that index by now. Refusing
   older clients' searches instead would also have covered the entries that are already stale, but would stop every search for the sake of a few rows.
 - **Data that it reached:** Entries that a cascade left under 0.4.1 stay until a client takes them out. A home has no record of whose an entry is.
 - **Tried and undone:** Writers that lack the table got those of its triggers that write only virtual tables, use no view and have no `RAISE`.

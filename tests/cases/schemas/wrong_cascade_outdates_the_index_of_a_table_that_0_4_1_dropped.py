@@ -10,33 +10,33 @@ from harness import Failure, cluster, finish
 
 os.environ["TIDEWATER_PLANT"] = "drop-kept-up-tables"
 SCHEMA = """CREATE TABLE jobs(id INTEGER PRIMARY KEY, title);
-CREATE TABLE notes(id INTEGER PRIMARY KEY, job REFERENCES jobs ON DELETE CASCADE, body);
+CREATE TABLE notes(id INTEGER PRIMARY KEY, job {}, body);
 CREATE VIRTUAL TABLE search USING fts5(body);
 CREATE TRIGGER i AFTER INSERT ON notes BEGIN INSERT INTO search(rowid, body) VALUES (new.id, new.body); END;
 CREATE TRIGGER d AFTER DELETE ON notes BEGIN DELETE FROM search WHERE rowid = old.id; END;"""
-OLD, NEW = "acme/schema/1", "acme/schema/2"
+KEYS = {"cascade": "REFERENCES jobs ON DELETE CASCADE", "plain": "NOT NULL REFERENCES jobs"}
+READS = ["SELECT id FROM notes ORDER BY 1", "SELECT rowid FROM search('leak') ORDER BY 1"]
 
 with cluster() as c:
-
-    def found() -> list[object]:
-        reads = ["SELECT id FROM notes", "SELECT rowid FROM search('leak')"]
-        return [c.rows(OLD, f"{it} ORDER BY 1") for it in reads]
-
-    c.publish("field", 1, SCHEMA)
-    c.create("acme", "field")
-    c.rows("acme", "INSERT INTO jobs(id) VALUES (1), (2), (3)")
-    c.rows("acme", "INSERT INTO notes VALUES (1, 1, 'leak'), (2, 2, 'leak')")
-    c.publish("field", 2, "DROP TABLE notes")
-    c.rows(NEW, "REPLACE INTO jobs VALUES (1, 'saved again')")
-    c.rows(NEW, "DELETE FROM jobs WHERE id = 3")
-    try:
-        c.rows(NEW, "DELETE FROM jobs WHERE id = 1")
-    except Failure as failure:
-        assert "as a client of version 1" in failure.message, failure
-        assert c.rows(NEW, "SELECT id FROM jobs") == [[1], [2]]
-        assert found() == [[[1], [2]]] * 2
-        c.rows(OLD, "DELETE FROM jobs WHERE id = 1")
-    got = found()
-    c.manage("PUT", "apps/field/versions/3", {"sql": "", "retire_before": 2})
-    c.rows(NEW, "DELETE FROM jobs")
-    finish(got == [[[2]]] * 2, f"an older client's notes and search give {got}")
+    for db, key in KEYS.items():
+        old, new = f"{db}/schema/1", f"{db}/schema/2"
+        c.publish(db, 1, SCHEMA.format(key))
+        c.create(db, db)
+        c.rows(db, "INSERT INTO jobs(id) VALUES (1), (2), (3)")
+        c.rows(db, "INSERT INTO notes VALUES (1, 1, 'leak'), (2, 2, 'leak')")
+        c.publish(db, 2, "DROP TABLE notes")
+        c.rows(new, "UPDATE jobs SET title = 'edited'")
+        c.rows(new, "DELETE FROM jobs WHERE id = 3")
+        try:
+            c.rows(new, "DELETE FROM jobs WHERE id = 1")
+        except Failure as failure:
+            assert "as a client of version 1" in failure.message, failure
+            assert c.rows(new, "SELECT id FROM jobs") == [[1], [2]]
+            assert [c.rows(old, it) for it in READS] == [[[1], [2]]] * 2
+            c.rows(old, "DELETE FROM notes WHERE job = 1")
+            c.rows(new, "DELETE FROM jobs WHERE id = 1")
+        if (got := [c.rows(old, it) for it in READS]) != [[[2]]] * 2:
+            finish(False, f"an older client's notes and search give {got} under the {db} key")
+        c.manage("PUT", f"apps/{db}/versions/3", {"sql": "", "retire_before": 2})
+        c.rows(new, "DELETE FROM jobs")
+finish(True, "no search found a deleted row")

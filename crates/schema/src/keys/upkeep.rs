@@ -8,22 +8,68 @@ use super::{Dropped, ForeignKey, OnDelete};
 use crate::App;
 use crate::effects::{Access, Triggered, Write, table_of};
 use crate::lens::Captured;
+use crate::names::{HIDDEN, Names};
 use crate::plan::Plan;
-use crate::sql::{cause, mentions};
+use crate::sql::{cause, literal, mentions, quote};
 use crate::storage::Storage;
+use crate::text::Entry;
 use std::collections::BTreeSet;
 use tidewater_model::schema::{AppVersion, Schema, Table};
 use tidewater_model::{Code, Result, TableId, Version};
 
+const REFUSAL: &str =
+    "an earlier version of Tidewater published a drop that this delete can't follow";
+
 /// A trigger that a foreign key's action would skip.
 pub struct Upkeep {
     pub key: ForeignKey,
+    /// Whether the action deletes the children. Otherwise it sets their key to NULL.
+    deletes: bool,
     /// The last version that has the trigger's table. The names are as in that version.
     pub last: Version,
     pub table: String,
     pub parent: String,
     pub trigger: String,
     pub kept: String,
+}
+
+impl Upkeep {
+    /// The trigger that refuses the action, for a client that lacks the table.
+    pub fn guard(&self, number: u32, storage: &Storage, client: &Schema) -> Entry {
+        let (Self { key, last, table, parent, kept, .. }, names) = (self, Names::of(client));
+        let column = |id| quote(&names.column(key.child, id));
+        let mut tests = Vec::from_iter(
+            (!self.deletes).then(|| format!("NEW.{} IS NULL", column(key.columns[0]))),
+        );
+        // The children of a loose key are parted later, when another parent may have their key.
+        if ForeignKey::former(storage).any(|it| it.joins_as(key)) {
+            let pairs = key.parent_columns.iter().zip(&key.columns);
+            let same = pairs.map(|(to, from)| {
+                format!("{} = OLD.{}", quote(&names.column(key.parent, *to)), column(*from))
+            });
+            let (parent, same) =
+                (quote(&names.table(key.parent)), Vec::from_iter(same).join(" AND "));
+            tests.push(format!("NOT EXISTS (SELECT 1 FROM {parent} WHERE {same})"));
+        }
+        let message = literal(&format!(
+            "{REFUSAL}: the row of {parent} has rows in {table} of schema version {last}, whose triggers \
+             keep {kept} up to date. Delete those as a client of version {last}, or retire that version"
+        ));
+        let (name, table_name) =
+            (format!("{HIDDEN}t{}_upkeep_{number}", key.child), names.table(key.child));
+        let sql = format!(
+            "CREATE TRIGGER {name} BEFORE {} ON {} WHEN {} BEGIN SELECT RAISE(ABORT, {message}); END",
+            if self.deletes { "DELETE" } else { "UPDATE" },
+            quote(&table_name),
+            if tests.is_empty() { "1".into() } else { tests.join(" AND ") }
+        );
+        Entry { kind: "trigger", name, table_name, sql, table: None, columns: Vec::new() }
+    }
+}
+
+/// Whether an error comes from such a [guard](Upkeep::guard).
+pub fn is_refusal(error: &rusqlite::Error) -> bool {
+    cause(error).starts_with(REFUSAL)
 }
 
 impl App {
@@ -55,6 +101,7 @@ impl App {
                         let owner = kept.name.rsplit_once('_').filter(|_| kept.shadow);
                         found.push(Upkeep {
                             key: key.clone(),
+                            deletes,
                             last: last.version,
                             table: table.name.clone(),
                             parent: before.table(key.parent).map_or("", |it| &it.name).into(),

@@ -105,14 +105,17 @@ impl Lens {
         entries.extend(strays::guards(app, [newest, client])?);
         OtherCounters::hide_in_app(&mut entries, storage, [&newest.schema, &client.schema]);
         let dropped = app.dropped_since(newest.oldest_live, newest, storage)?;
-        let upkeep = app.unattended_upkeep(&dropped, &newest.schema)?;
+        let mut upkeep = app.unattended_upkeep(&dropped, &newest.schema)?;
+        upkeep.retain(|it| client.schema.table(it.key.child).is_none());
+        entries.extend(upkeep.iter().zip(0..).map(|(it, n)| it.guard(n, storage, &client.schema)));
         let schemas = [&newest.schema, &client.schema];
         let derived = kept_up::derived(&entries, storage, schemas)?;
         conversions::join_writes(&mut entries, storage, &client.schema);
         let has_other_rules = app.returning_for([newest, client]).is_some()
+            || !upkeep.is_empty()
             || entries.iter().any(|it| it.name.starts_with(FORMER_TRIGGER));
         let mut lens = Self {
-            loose_keys: LooseKey::among(&dropped, &upkeep, storage, &client.schema),
+            loose_keys: LooseKey::among(&dropped, storage, &client.schema),
             serves_clients: true,
             ..Self::with_entries(storage, schemas, client.version, entries, has_other_rules)
         };

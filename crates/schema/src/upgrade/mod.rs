@@ -126,7 +126,7 @@ impl NamedStorage {
 
     fn with_keys(storage: Storage, schema: &Schema, version: Version, dropped: &[Dropped]) -> Self {
         let mut lens = Lens::new(&storage, schema, version);
-        lens.loose_keys = LooseKey::among(dropped, &[], &storage, schema);
+        lens.loose_keys = LooseKey::among(dropped, &storage, schema);
         let lens = Arc::new(lens);
         let mut searches = Vec::new();
         for search in VirtualTable::all(schema) {

@@ -210,7 +210,7 @@ fn no_row_goes_back_at_the_cost_of_another_or_twice() {
          UPDATE spans SET low = 0; DELETE FROM log",
     );
     it.write("INSERT INTO steps VALUES (5, 3); UPDATE spans SET high = 1 WHERE id = 2; INSERT INTO log VALUES ('c')");
-    assert_eq!(it.undo(2), json!([["steps", 3], ["steps", 4], ["spans", 2]]));
+    assert_eq!(it.undo_despite(2, &["partly"]), json!([["steps", 3], ["steps", 4], ["spans", 2]]));
     assert_eq!(
         it.read("SELECT * FROM steps ORDER BY id"),
         json!([[1, 1], [2, 2], [3, 4], [4, 5], [5, 3]])
@@ -229,7 +229,7 @@ fn rows_with_no_key_are_neither_mistaken_for_others_nor_orphaned() {
     let it = Workspace::new(&cluster, "acme", schema, rows);
     it.release("UPDATE tags SET name = color; DELETE FROM votes");
     it.write("DELETE FROM sites WHERE id = 1; INSERT INTO votes VALUES (3), (NULL); DELETE FROM votes WHERE site ISNULL");
-    assert_eq!(it.undo(2), json!([["votes", 1], ["votes", 3]]));
+    assert_eq!(it.undo_despite(2, &["partly"]), json!([["votes", 1], ["votes", 3]]));
     assert_eq!(it.read("SELECT * FROM tags"), json!([[null, "red"], [null, "blue"]]));
     assert_eq!(it.read("SELECT * FROM votes"), json!([[3], [2]]));
     it.write("DELETE FROM votes WHERE site = 2");
@@ -284,7 +284,7 @@ fn rows_that_got_other_keys_go_back_all_together_or_not_at_all() {
     busy.write("UPDATE users SET name = 'Anna' WHERE name = 'Ann'");
     let refusal = busy.restore(json!({"undo_upgrade": 2})).unwrap_err();
     assert!(refusal.code == "CONFLICT" && refusal.message.contains("users"), "{refusal}");
-    busy.restore(json!({"undo_upgrade": 2, "table": "log"})).unwrap();
+    busy.restore(json!({"undo_upgrade": 2, "table": "log", "accept": ["partly"]})).unwrap();
     assert_eq!(busy.read(all), json!([["a", 1], ["b", 2], ["ann@x", "Anna"], ["bo@x", "Bo"]]));
 }
 
@@ -587,7 +587,7 @@ fn releases_are_undone_in_turn_but_for_what_a_client_wrote() {
     it.write("UPDATE jobs SET price = 9 WHERE id = 1; UPDATE jobs SET price = 1 WHERE id = 1");
     it.release("UPDATE jobs SET price = price * 100; DELETE FROM jobs WHERE id = 4");
     it.write("UPDATE jobs SET price = 2 WHERE id = 2; UPDATE jobs SET note = 'n' WHERE id = 3");
-    it.undo_despite(3, &["saved"]);
+    it.undo_despite(3, &["partly", "saved"]);
     assert_eq!(it.undo_despite(2, &["saved", "later:3"]), json!([["jobs", 1], ["jobs", 2]]));
     assert_eq!(it.read("SELECT price FROM jobs"), json!([[1], [2], [350], [450]]));
 }

@@ -6,7 +6,8 @@
 
 mod orphans;
 
-use super::{Dropped, ForeignKey, OnDelete, Upkeep};
+use super::upkeep::is_refusal;
+use super::{Dropped, ForeignKey, OnDelete};
 use crate::describe::{from_sqlite, to_sqlite};
 use crate::names::{Names, column_mark};
 use crate::sql::affinity::Affinity;
@@ -14,7 +15,7 @@ use crate::sql::{as_written, commas, quote};
 use crate::storage::{Storage, StoredColumn, StoredTable, TreeKey};
 use crate::upgrade::{STOP_DEFERRING, without_triggers};
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
-use rusqlite::{Connection, ErrorCode, Params, Row, ffi, params_from_iter};
+use rusqlite::{Connection, ErrorCode, Params, Row, params_from_iter};
 use std::collections::BTreeSet;
 use tidewater_model::schema::{Generated, Schema};
 use tidewater_model::{TableId, ValueRef};
@@ -51,8 +52,6 @@ pub struct LooseKey {
     /// Whether a child outlives its parent, with NULL for its key.
     empties: bool,
     has_triggers: bool,
-    /// Set if no child may be parted, as that would skip a trigger's [`Upkeep`].
-    refusal: Option<String>,
 }
 
 /// A child's column and its parent's, which are compared by the parent's type and collation.
@@ -185,12 +184,7 @@ impl Fates {
 impl LooseKey {
     /// Those of the `dropped` keys that `writer` lacks, and that its `storage` doesn't declare, with any that
     /// may have orphans.
-    pub(crate) fn among(
-        dropped: &[Dropped],
-        upkeep: &[Upkeep],
-        storage: &Storage,
-        writer: &Schema,
-    ) -> Vec<Self> {
+    pub(crate) fn among(dropped: &[Dropped], storage: &Storage, writer: &Schema) -> Vec<Self> {
         if dropped.is_empty() {
             return Vec::new();
         }
@@ -201,15 +195,7 @@ impl LooseKey {
         let all = dropped.iter().zip(0..).filter_map(|(it, number)| {
             let is_declared = !is_loose(&it.key);
             (it.may_have_orphans || !is_declared).then_some(())?;
-            let skipped = upkeep.iter().find(|skipped| skipped.key.joins_as(&it.key));
-            let refusal = skipped.map(|Upkeep { last, table, parent, kept, .. }| {
-                format!(
-                    "a deleted row of {parent} has rows in {table} of schema version {last}, whose triggers keep \
-                     {kept} up to date and don't fire for newer clients: delete it as a client of version \
-                     {last}, or retire that version"
-                )
-            });
-            Some(Self { is_declared, refusal, ..Self::new(it, number, storage, &names)? })
+            Some(Self { is_declared, ..Self::new(it, number, storage, &names)? })
         });
         all.collect()
     }
@@ -247,7 +233,6 @@ impl LooseKey {
             identity,
             empties,
             has_triggers: storage.triggers.iter().any(|it| it.table == child.id),
-            refusal: None,
         })
     }
 
@@ -301,13 +286,6 @@ impl LooseKey {
     ) -> rusqlite::Result<()> {
         keys.chunks(VALUES_TO_A_STATEMENT / self.columns.len()).try_for_each(|keys| {
             let among = self.is_among(keys.len(), condition);
-            if let Some(refusal) = &self.refusal {
-                let children = format!("SELECT 1 FROM main.{} WHERE {among}", self.child_name);
-                if connection.prepare(&children)?.exists(bound(keys))? {
-                    let code = ffi::Error::new(ffi::SQLITE_CONSTRAINT_FOREIGNKEY);
-                    return Err(rusqlite::Error::SqliteFailure(code, Some(refusal.clone())));
-                }
-            }
             insist(connection, &format!("{} WHERE {among}", self.parting()), keys)
         })
     }
@@ -386,6 +364,7 @@ fn identity(table: &StoredTable, names: &Names) -> (Vec<usize>, String) {
 fn insist(connection: &Connection, sql: &str, keys: &[&[u8]]) -> rusqlite::Result<()> {
     let run = || connection.execute(sql, bound(keys)).map(drop);
     let is_refused = || match run() {
+        Err(error) if is_refusal(&error) => Err(error),
         Err(error) if error.sqlite_error_code() == Some(ErrorCode::ConstraintViolation) => Ok(true),
         done => done.map(|()| false),
     };
