@@ -48,10 +48,24 @@ budget were not measured by themselves.
   A longest increasing subsequence moves the few triggers instead.
 - Gaps in a replay changed what `last_insert_rowid()` gave a migration of 0.2.0, so a replay still numbers densely.
 
+## Drops, retirements and long paths
+
+At a release every 18 s, one retired column sent every later upgrade of an idle database the long way, at 17 to 19 ms where a shortcut took about 0.5. The sweep fell eight
+backfills behind, which also meant the long way, and never caught up. Those figures are from a scale test of 0.4.1. The changes below have not been timed.
+
+- A dropped index or table frees its b-trees directly, and the survey predicts which root page auto-vacuum moves into each gap.
+- A retired column is taken out of its rows in place, through a second table over the same b-tree. Indexes and root pages stay.
+- A route kept a description of the whole schema for each backfill, which is why it allowed only eight. A survey now keeps only the tables that each backfill reaches, and
+  a longer route works its legs out again for each survey. Cutting the path into pieces with shared surveys would spare that, but would have to carry the written tables from piece to piece.
+
+`status` warns once databases have lacked over three releases that change rows for five minutes. Still to do: leave a database unswept where a release provably changes none of its
+rows. The home would have to read each database's pages to know that, and the lake gives added defaults only at an upgrade's record.
+
 ## What still goes the long way
 
-Drops of tables and indexes, rebuilds, retypes, new constraints, DDL between two writes, writes that reach a virtual table or an
-own trigger, and eight or more backfills at once. A database with own tables reads its `sqlite_schema` at each upgrade, as its
+Retiring a column of a table that is `WITHOUT ROWID` or has a generated or retyped column,
+rebuilds, retypes, new constraints, DDL between two writes, and writes that reach a virtual table or an
+own trigger. A database with own tables reads its `sqlite_schema` at each upgrade, as its
 fingerprint covers all of that.
 
 ## A bug that the generated migrations missed

@@ -33,7 +33,7 @@ with cluster() as c:
     )
     shop.publish(MERGE + ("" if IS_CONTROL else DROP), retire_before=2)
     assert shop.upgrades("acme")
-    done = c.cli("db", "restore", "--app", "shop", "--undo-upgrade", 2)
+    done = c.cli("db", "restore", "--app", "shop", "--undo-upgrade", 2, "--accept", "partly")
     assert done.returncode == 0 or "CONFLICT" in done.stdout, done
     rows: Rows = c.rows("acme", "SELECT * FROM staff")
     rows += c.rows("acme", "SELECT * FROM contractors") if IS_CONTROL else []
