@@ -17,7 +17,7 @@ use std::io;
 use tidewater_formats::stored::LEDGER;
 use tidewater_replication::disk::{Disk, File, damage};
 
-/// A ledger is renewed once it is this many times as long as it began, and longer than the least.
+/// A ledger is renewed before it gets this many times as long as it began, and longer than the least.
 const GROWTH: u64 = 2;
 const FRAME_HEADS: usize = 2048;
 /// No sync of the ledger has much more than this to write, since the log's may wait behind it.
@@ -31,6 +31,9 @@ pub struct Ledger {
     first_bytes: u64,
     /// How many of the group's versions it has.
     versions: usize,
+    /// What the last checkpoint added to it. The next is expected to add as much.
+    #[serde(skip)]
+    added_bytes: u64,
 }
 
 /// On the disk each has its length in front.
@@ -118,11 +121,11 @@ impl Appending {
 impl Ledger {
     /// One that must be given everything.
     pub fn new(id: u64) -> Self {
-        Self { id, bytes: 0, first_bytes: 0, versions: 0 }
+        Self { id, bytes: 0, first_bytes: 0, versions: 0, added_bytes: 0 }
     }
 
     pub fn is_worn(&self, least_bytes: u64) -> bool {
-        self.bytes > (GROWTH * self.first_bytes).max(least_bytes)
+        self.bytes + self.added_bytes > (GROWTH * self.first_bytes).max(least_bytes)
     }
 
     fn name(&self) -> String {
@@ -181,7 +184,8 @@ impl Ledger {
             disk.sync_folder(&format!("{folder}/ledger")).map_err(Failure::Sync)?;
         }
         let first_bytes = if is_new { out.end } else { self.first_bytes };
-        Ok(Self { bytes: out.end, first_bytes, versions, ..self })
+        let added_bytes = if is_new { 0 } else { out.end - self.bytes };
+        Ok(Self { bytes: out.end, first_bytes, versions, added_bytes, ..self })
     }
 
     fn read_frames(
