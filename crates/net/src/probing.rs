@@ -32,7 +32,7 @@ impl Net {
     }
 
     async fn probe(&self, to: NodeId) -> bool {
-        let (patience, mut has_warned) = (ANSWER_TIME + 4 * self.round_trip(to), false);
+        let (patience, mut unanswered) = (ANSWER_TIME + 4 * self.round_trip(to), 0_u64);
         loop {
             let connection = self.connection(to, Traffic::Probe);
             let sent = connection
@@ -52,7 +52,9 @@ impl Net {
             if matches!(answer, Ok(Ok(_) | Err(CallError::NotSent))) {
                 return true;
             }
-            if !std::mem::replace(&mut has_warned, true) {
+            // The first may have gone on an old connection, to a node that is dead. The second followed a greeting.
+            unanswered += 1;
+            if unanswered == 2 {
                 tracing::warn!(peer = %to, "large packets get no answer from a peer: check the MTU");
             }
             // The closed connection makes way for the next.
