@@ -14,7 +14,7 @@ use crate::pages::Reader;
 use crate::read::{FinishedRead, Read};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use std::collections::hash_map::Entry;
+use std::collections::{VecDeque, hash_map::Entry};
 use std::time::Duration;
 use tidewater_model::Code;
 use tidewater_replication::{Disk, Round};
@@ -25,6 +25,8 @@ const MISSES: u8 = 40;
 /// bounded share.
 const WAITING_REQUESTS: usize = 1024;
 const READS: usize = 2048;
+/// How many reads may be on workers at once, since their packs must be opened first.
+const OPENINGS: usize = 16;
 /// Asking the kernel's cache first saves a second run if it has the page. If not, the read starts
 /// alone, which costs about half as much again. So it is asked while it has this share of the pages.
 const WORTHWHILE_HITS: f32 = 1.0 / 3.0;
@@ -53,6 +55,9 @@ pub struct ColdRequests {
     waiting: FxHashMap<u64, Waiting>,
     /// The reads that are out, each with the keys of the calls that share it.
     reads: FxHashMap<Span, Vec<u64>>,
+    /// Those of them that have yet to start, and how many are on workers.
+    unstarted: VecDeque<Span>,
+    openings: usize,
     /// The share of its latest answers in which the kernel's cache lacked a page.
     kernel_misses: f32,
     misses_since_asking: u32,
@@ -155,12 +160,23 @@ impl Home<'_> {
         if let Some(file) = packs.if_open(span.pack) {
             return self.env.outputs.push(Output::Read(Read { id, file }));
         }
+        if self.leader.cold.openings == OPENINGS {
+            return self.leader.cold.unstarted.push_back(span);
+        }
+        self.leader.cold.openings += 1;
         let packs = packs.clone();
         let open = move |disk: &dyn Disk| match packs.open(disk, span.pack) {
             Ok(file) => Read { id, file }.run(),
             Err(error) => FinishedRead { id, bytes: Err(error) },
         };
-        self.env.spawn(JobKind::Any, open, Core::finish_read);
+        self.env.spawn(JobKind::Any, open, move |core, finished| {
+            if let Some(mut home) = core.home_in(id.term, None) {
+                home.leader.cold.openings -= 1;
+                let unstarted = std::mem::take(&mut home.leader.cold.unstarted);
+                unstarted.into_iter().for_each(|span| home.start_read(span));
+            }
+            core.finish_read(finished);
+        });
     }
 
     fn resume_cold(&mut self, key: u64, span: Span, bytes: Option<Bytes>) {

@@ -101,7 +101,6 @@ impl Kept {
 
     /// For a whole page.
     pub fn copy_to(&self, page: &mut Page) {
-        self.touch();
         page.fill(0);
         sparse::apply(&self.runs, page);
     }

@@ -4,7 +4,7 @@ use crate::fleet::*;
 use crate::storage::files;
 use tidewater_edge::CallId;
 use tidewater_model::home::{GroupCall, Refusal};
-use tidewater_model::{Code, NodeId, Value};
+use tidewater_model::{Code, DbId, NodeId, Value};
 
 const LENGTH: &str = "SELECT length(body) FROM t WHERE id = ";
 
@@ -126,4 +126,27 @@ fn a_request_whose_read_hangs_is_refused_in_the_end() {
     assert_eq!(code(&fleet.reply(call)), Some(Code::Unavailable));
     release(&mut fleet);
     fleet.wait(0.1);
+}
+
+#[test]
+fn a_crowd_at_a_new_leader_whose_packs_are_not_open_takes_few_workers() {
+    let (mut fleet, _) = cold();
+    let databases = Vec::from_iter((100..160).map(DbId));
+    for &db in &databases {
+        fleet.create(A, db);
+        fleet.fill(A, db, 3);
+    }
+    fleet.wait(10.0);
+    fleet.restart_group(A);
+    fleet.leader(A);
+    fleet.wait(1.0);
+    (fleet.stall_jobs, fleet.stall_transactions) = (true, true);
+    let send = |db| fleet.send_sql(A, db, request("SELECT count(*) FROM t"));
+    let calls = Vec::from_iter(databases.into_iter().map(send));
+    fleet.wait(0.05);
+    assert!((16..25).contains(&fleet.stalled_jobs()), "{}", fleet.stalled_jobs());
+    fleet.stall_jobs = false;
+    for call in calls {
+        assert_eq!(answer(&mut fleet, call), [[3.into()]]);
+    }
 }
