@@ -178,7 +178,7 @@ fn runtime(config: &ClusterConfig, me: &NodeConfig) -> Result<Runtime> {
     let cores = std::thread::available_parallelism()?.get();
     let workers = match me.role {
         // The loop has a thread of its own.
-        Role::Edge => (config.edge.threads.map_or(cores, usize::from) - 1).max(1),
+        Role::Edge => config.edge.threads.map_or(cores, usize::from).max(2) - 1,
         Role::Lake => cores.clamp(2, LAKE_THREADS),
         Role::Store => 2,
     };
