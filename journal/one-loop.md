@@ -22,7 +22,7 @@ movable tasks are gone. The rest of the node is a plain tokio runtime.
 ## What it gains by itself: nothing
 
 All figures are of the real app at 2,000 writes a second, with servers on 12 cores, in the `quick` profile but for 0.4.1. Each table is one run of
-12 turns of half a second for each variant. **The machine was shared with builds, at a load of 40 to 150 on 32 cores,** so only the differences
+12 turns of half a second for each variant. **The machine was shared with builds, at a load of 20 to 150 on 32 cores,** so only the differences
 mean much, and the latencies are far worse than a quiet machine's.
 
 This build had the loop, the links and the reads by completion, and clients still came over HTTP/2. There were 3,000 databases.
@@ -83,7 +83,7 @@ We had expected the passes over all groups in each burst, and the reads of clock
 two led groups to an edge. So no set of touched groups was built. It becomes necessary with [more groups](several-loops.md).
 
 **No line is hot, and the whole is twice the prototype's 94 to 100 µs at this rate.** The prototype ran on a quiet machine, so some of that is
-not the code's. In a run that fell 0.6 s behind, for a reason that we didn't find, the same build took about 110 µs. So the size of a batch may matter more
+not the code's. In a run that fell 0.6 s behind, for a reason that we didn't find, the direct variants took 110 to 175 µs. So the size of a batch may matter more
 than any function. What we would do next is to count the requests in a turn on a quiet machine, and to try running each turn's calls in order of their statements and databases.
 
 ## What the simulation still lacks
