@@ -34,6 +34,7 @@ const LONGEST_PAUSE_MS = 1000;
 export async function deliver(cluster, message, retryFor) {
   const kind = kindOf(message);
   if (kind === "whole" || kind === "last") message.headers["idempotency-key"] ??= randomUUID();
+  message.isInTransaction = kind === "within" || kind === "last";
   const deadline = performance.now() + retryFor;
   let mayBeApplied = false;
   let edge;

@@ -19,8 +19,8 @@ import { WebSocket } from "./websocket.js";
 
 const [REPLY, MORE, COLUMNS, CLOSING] = [1, 2, 3, 4];
 const [MORE_FOLLOWS, IS_ROWS, HAS_BROKEN_OFF] = [1, 2, 4];
-/** An edge that has more stops reading, and so answers no ping. */
-const CALLS_AT_ONCE = 1000;
+/** An edge that has 1,024 stops reading. The rest are for open transactions, which others may wait for. */
+const CALLS_AT_ONCE = 900;
 const NO_LEADER = 0xffffffff;
 /** A connection ends before its ids repeat, as a request that was given up may still be answered. */
 const LAST_ID = 2 ** 31 - 1;
@@ -111,7 +111,7 @@ export class Direct {
       };
       const waiting = { patience, waited: 0, signal: message.signal, giveUp };
       this.#watch.add(waiting);
-      if (this.isFull) this.#queued.add(start);
+      if (this.isFull && !message.isInTransaction) this.#queued.add(start);
       else start();
     });
   }

@@ -8,6 +8,7 @@
  * @property {Record<string, string>} headers
  * @property {string} body
  * @property {import("./run.js").Run} [run] In place of a body. The path is then the database's own.
+ * @property {boolean} [isInTransaction] Whether it goes on with a stream that is open.
  * @property {AbortSignal} [signal]
  *
  * @typedef {object} Reply

@@ -8,6 +8,7 @@ import http2 from "node:http2";
 import net from "node:net";
 import { pipeline } from "node:stream";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { createDatabase, manage, regions } from "./cluster.js";
 import { INSERT, entries, withEntries } from "./failures.js";
 import { createFetch, createOwnClient } from "./packed.js";
@@ -188,4 +189,16 @@ test("repeats of refused requests are held to a budget, and all get through afte
   const statuses = await Promise.all(Array.from({ length: REQUESTS }, send));
   assert.deepEqual(new Set(statuses), new Set([200]));
   assert.ok(refused <= REQUESTS + 1000 + REFUSING_MS / 10 + 1, `${refused} were refused`);
+});
+
+test("a transaction goes on while more writes wait for it than a connection carries", async () => {
+  const [db, fetch] = [await withEntries(), createFetch()];
+  const client = createOwnClient({ ...db, fetch, concurrency: 2000 });
+  const transaction = await client.transaction("write");
+  await transaction.execute({ sql: INSERT, args: ["first"] });
+  const others = Array.from({ length: 1100 }, () => client.execute(INSERT, ["other"]));
+  await sleep(200);
+  await transaction.commit();
+  await Promise.all(others);
+  assert.deepEqual(await entries(db), ["first", ...Array(1100).fill("other")]);
 });

@@ -19,7 +19,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio_tungstenite::tungstenite::{self, ClientRequestBuilder};
 
-const CALLS_AT_ONCE: usize = 1000;
+const CALLS_AT_ONCE: usize = 900;
 const READ_BYTES: usize = 64 << 10;
 /// It leaves room for the token, and for the statements of one more request.
 const STATEMENT_BYTES: usize = SLOT_BYTES / 4 * 3;
