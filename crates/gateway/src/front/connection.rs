@@ -16,9 +16,6 @@ use std::time::{Duration, Instant};
 use tidewater_model::Result;
 use tidewater_reactor::{FrontCall, Ready, Received, Sockets, Wire};
 
-/// How many pieces of large replies one connection may send in a turn.
-const PIECES_IN_A_TURN: usize = 4;
-
 /// One connection's go at bringing requests.
 pub struct Turn<'a> {
     pub slot: usize,
@@ -26,6 +23,7 @@ pub struct Turn<'a> {
     pub home_calls: &'a mut Vec<FrontCall>,
     pub now: Instant,
     pub requests_left: usize,
+    pub bytes_read: usize,
 }
 
 /// Why a protocol has stopped taking requests.
@@ -137,7 +135,8 @@ impl Connection {
     /// Reads its socket at most once, and says whether it has more to bring.
     pub fn read(&mut self, turn: &mut Turn<'_>, scratch: &mut [u8]) -> bool {
         self.end.is_none()
-            && self.try_to_read(turn, scratch).unwrap_or_else(|end| self.finish(end, turn.calls))
+            && self.try_to_read(turn, scratch).map_err(|end| self.finish(end, turn.calls))
+                == Ok(true)
     }
 
     fn try_to_read(&mut self, turn: &mut Turn<'_>, scratch: &mut [u8]) -> Result<bool, End> {
@@ -154,7 +153,11 @@ impl Connection {
                 // A client that hangs up calls off its requests.
                 (Wants::Input, Some(Received::End)) => return Err(End::Close),
                 (Wants::Input, Some(received)) => return Ok(received == Received::Some),
-                (Wants::Input, None) => received = Some(self.line.wire.receive(scratch)?),
+                (Wants::Input, None) => {
+                    let before = self.line.wire.input.len();
+                    received = Some(self.line.wire.receive(scratch)?);
+                    turn.bytes_read = self.line.wire.input.len() - before;
+                }
             }
         }
     }
@@ -172,20 +175,23 @@ impl Connection {
         self.end.is_some() || !self.line.wire.is_flushed() || self.protocol.has_unsent()
     }
 
-    /// Says whether it could send more at once.
-    pub fn send(&mut self, calls: &mut Calls, now: Instant) -> bool {
-        self.end != Some(End::Drop)
-            && self.try_to_send(now).unwrap_or_else(|end| self.finish(end, calls))
+    pub fn may_go_on_sending(&self) -> bool {
+        self.line.wire.is_flushed() && self.protocol.has_unsent()
     }
 
-    fn try_to_send(&mut self, now: Instant) -> Result<bool, End> {
+    /// Sends its small replies and some pieces of large ones, and returns how many pieces.
+    pub fn send(&mut self, calls: &mut Calls, most_pieces: usize, now: Instant) -> usize {
+        if self.end == Some(End::Drop) {
+            return 0;
+        }
+        self.try_to_send(most_pieces, now).map_err(|end| self.finish(end, calls)).unwrap_or(0)
+    }
+
+    fn try_to_send(&mut self, most_pieces: usize, now: Instant) -> Result<usize, End> {
         let (line, mut pieces) = (&mut self.line, 0);
         self.protocol.gather(line);
         let mut sent = line.wire.flush()?;
-        while pieces < PIECES_IN_A_TURN
-            && line.wire.is_flushed()
-            && self.protocol.add_piece(line)?
-        {
+        while pieces < most_pieces && line.wire.is_flushed() && self.protocol.add_piece(line)? {
             sent += line.wire.flush()?;
             pieces += 1;
         }
@@ -195,7 +201,7 @@ impl Connection {
         if self.end.is_none() {
             self.protocol.after_sending(line, now)?;
         }
-        Ok(is_flushed && pieces == PIECES_IN_A_TURN)
+        Ok(pieces)
     }
 
     pub fn sweep(&mut self, calls: &mut Calls, now: Instant, idle_time: Duration) {
@@ -212,11 +218,9 @@ impl Connection {
         [input, output].into_iter().filter(|it| it.is_empty()).for_each(|it| *it = BytesMut::new());
     }
 
-    /// Returns `false`, as there is no more to read or to send.
-    fn finish(&mut self, end: End, calls: &mut Calls) -> bool {
+    fn finish(&mut self, end: End, calls: &mut Calls) {
         self.protocol.forsake(calls);
         self.end = Some(end);
-        false
     }
 
     pub fn has_ended(&self) -> Option<End> {

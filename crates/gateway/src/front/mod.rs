@@ -34,6 +34,11 @@ use tidewater_reactor::{Bell, Front, FrontCall, Mailbox, Outcome, Ready, Sockets
 const READ_BYTES: usize = 64 << 10;
 const REQUESTS_OF_A_CONNECTION: usize = 64;
 const REQUESTS_IN_A_TURN: usize = 512;
+/// This much input counts as a request, so that large ones and floods of pings can't lengthen a turn.
+const BYTES_OF_A_REQUEST: usize = 1 << 10;
+/// The most pieces of large replies that one connection, and all together, may send in a turn.
+const PIECES_OF_A_CONNECTION: usize = 4;
+const PIECES_IN_A_TURN: usize = 32;
 /// No request or connection has a timer. Their limits on time are looked at this often.
 const SWEEP_GAP: Duration = Duration::from_secs(1);
 const SWEEP_GAP_WHILE_STOPPING: Duration = Duration::from_millis(50);
@@ -128,11 +133,17 @@ impl Front for LoopFront {
     }
 
     fn flush(&mut self, now: Instant) -> Option<Instant> {
-        let count = self.to_send.len();
+        let (count, mut pieces_left, mut had_their_share) =
+            (self.to_send.len(), PIECES_IN_A_TURN, 0);
         for index in 0..count {
-            self.send(self.to_send[index], now);
+            let most_pieces = pieces_left.min(PIECES_OF_A_CONNECTION);
+            pieces_left -= self.send(self.to_send[index], most_pieces, now);
+            if most_pieces > 0 {
+                had_their_share = self.to_send.len() - count;
+            }
         }
         self.to_send.drain(..count);
+        self.to_send.rotate_left(had_their_share);
         if !self.to_read.is_empty() || !self.to_send.is_empty() || self.calls.has_abandoned() {
             return Some(now);
         }
@@ -180,9 +191,10 @@ impl LoopFront {
             let Some(connection) = self.connections.get_mut(slot) else { continue };
             connection.will_read = false;
             let (calls, now, requests_left) = (&mut self.calls, self.now, REQUESTS_OF_A_CONNECTION);
-            let mut turn = Turn { slot, calls, home_calls, now, requests_left };
+            let mut turn = Turn { slot, calls, home_calls, now, requests_left, bytes_read: 0 };
             let has_more = connection.read(&mut turn, &mut self.scratch);
-            taken += (REQUESTS_OF_A_CONNECTION - turn.requests_left).max(1);
+            taken += (REQUESTS_OF_A_CONNECTION - turn.requests_left)
+                .max(1 + turn.bytes_read / BYTES_OF_A_REQUEST);
             if connection.has_unsent() {
                 self.will_send(slot);
             }
@@ -199,19 +211,23 @@ impl LoopFront {
         }
     }
 
-    fn send(&mut self, slot: usize, now: Instant) {
-        let Some(connection) = self.connections.get_mut(slot) else { return };
+    /// Returns how many pieces of large replies it has sent.
+    fn send(&mut self, slot: usize, most_pieces: usize, now: Instant) -> usize {
+        let Some(connection) = self.connections.get_mut(slot) else { return 0 };
         connection.will_send = false;
-        let has_more = connection.send(&mut self.calls, now);
+        let pieces = connection.send(&mut self.calls, most_pieces, now);
         if let Some(end) = connection.has_ended() {
-            return self.remove(slot, end);
+            self.remove(slot, end);
+            return pieces;
         }
+        let has_more = pieces == most_pieces && connection.may_go_on_sending();
         if connection.may_go_on_reading(&self.calls) {
             self.will_read(slot);
         }
         if has_more {
             self.will_send(slot);
         }
+        pieces
     }
 
     fn remove(&mut self, slot: usize, end: End) {
@@ -230,8 +246,10 @@ impl LoopFront {
 
     fn sweep(&mut self) {
         let (is_stopping, is_closing) = (self.seats.is_stopping(), self.seats.is_closing());
-        let idle_time = if is_closing { Duration::ZERO } else { self.idle_time };
         for (slot, connection) in &mut self.connections {
+            // One that is waiting its turn may have a request in its socket.
+            let must_close = is_closing && !connection.will_read;
+            let idle_time = if must_close { Duration::ZERO } else { self.idle_time };
             connection.sweep(&mut self.calls, self.now, idle_time);
             if connection.has_unsent() && !std::mem::replace(&mut connection.will_send, true) {
                 self.to_send.push(slot);
