@@ -25,10 +25,12 @@ use tidewater_model::memory::{Claim, MEMORY};
 use tidewater_model::{Code, Result};
 use tidewater_reactor::Ticket;
 
-/// A connection is not read while it has this many requests under way, of this size in all, or this much unsent.
+/// A connection is not read while it has this many requests under way, or this much unsent.
 const REQUESTS: usize = 1024;
-const REQUEST_BYTES: usize = 16 << 20;
 const UNSENT_BYTES: usize = 1 << 20;
+/// The same for their size, until it has had a good token. Admission counts and refuses the requests of such
+/// a token. To stop reading for them would shut out the transaction whose lock they are waiting for.
+const TOKENLESS_BYTES: usize = 16 << 20;
 /// It may have this many even while the loop is crowded, so that no client shuts another out.
 const OWN_REQUESTS: usize = 16;
 /// The frames of a turn leave in one message, unless they have grown to this.
@@ -285,7 +287,7 @@ impl Protocol for Direct {
 
     fn has_room(&self, line: &Line, calls: &Calls) -> bool {
         self.requests.len() < if calls.is_crowded() { OWN_REQUESTS } else { REQUESTS }
-            && self.request_bytes < REQUEST_BYTES
+            && (self.has_had_token || self.request_bytes < TOKENLESS_BYTES)
             && line.wire.output.len() < UNSENT_BYTES
     }
 

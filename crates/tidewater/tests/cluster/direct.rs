@@ -289,6 +289,26 @@ fn thousands_of_requests_at_once_and_large_replies_all_arrive_whole() {
 }
 
 #[test]
+fn large_writes_that_wait_for_a_lock_leave_the_way_open_to_its_holder() {
+    let (_cluster, client, home, _) = start(&[]);
+    let (mut direct, path) = (Direct::open(&home), "/db/acme/v2/pipeline");
+    let begun = direct.post(path, &json!({"requests": [execute("BEGIN IMMEDIATE")]})).json();
+    for _ in 0..100 {
+        let insert = Sql::Text("INSERT INTO t (v) VALUES (length(?) + random())");
+        let insert = Statement::new(insert, vec![Value::Blob(vec![0; 200_000])]);
+        direct.start_run("acme", Mode::Alone, vec![insert]);
+        direct.send();
+    }
+    let body = json!({"baton": begun["baton"], "requests": [execute("COMMIT")]});
+    let commit = direct.start_post(path, &body);
+    for reply in std::iter::repeat_with(|| direct.next_reply()).take(101) {
+        assert_eq!(reply.code(), "OK");
+        assert!(reply.id != commit || reply.json()["results"][0]["type"] == "ok", "{reply:?}");
+    }
+    assert_eq!(client.sql("acme", "SELECT count(*) FROM t").unwrap(), json!([[100]]));
+}
+
+#[test]
 fn a_client_that_reads_nothing_is_counted_and_gives_way() {
     let (_cluster, client, home, _) = start(&["--set", "edge.query_memory=\"48MiB\""]);
     let held = || metric(&client, &home, "tidewater_query_memory_bytes");
