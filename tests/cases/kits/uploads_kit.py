@@ -41,4 +41,5 @@ def node(script: str, **given: object) -> Json:
     words = ["node", "--input-type=module", "-e", module]
     ran = subprocess.run(words, cwd=CLIENTS, capture_output=True, text=True, timeout=200)
     assert ran.returncode == 0, ran.stderr
-    return json.loads(ran.stdout.splitlines()[-1])
+    printed: Json = json.loads(ran.stdout.splitlines()[-1])
+    return printed
