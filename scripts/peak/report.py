@@ -42,7 +42,7 @@ def results_of(logs: Logs, name: str) -> tuple[list[Json], list[str]]:
         said = logs.runs[name].get(generator["seed"], "").strip()
         last = [{}, *json_lines(said)][-1]
         if "unaudited" in last:
-            last = last["unaudited"] | {"series": last["series"], "wrong": 0, "lake_checks": []}
+            last = last.pop("unaudited") | {"wrong": 0, "lake_checks": []} | last
             missing.append(f"{generator['region']} was not audited: {said.splitlines()[-1][:200]}")
         if last:
             results.append(generator | last | {"series": last.get("series") or [last]})

@@ -414,9 +414,15 @@ impl Options {
         };
         if self.json && self.url.is_some() {
             // These figures may have been costly, and the audit may not end.
-            eprintln!("{}", serde_json::json!({"unaudited": run, "series": series}));
+            let wrong = driver.wrong;
+            eprintln!(
+                "{}",
+                serde_json::json!({"unaudited": run, "series": series, "wrong": wrong})
+            );
         }
-        let lake = target.lake_status()?;
+        // The homes can be audited although the lake doesn't answer.
+        let lake =
+            if self.no_lake_audit { serde_json::Value::Null } else { target.lake_status()? };
         let edges_disk_bytes = target.data_folders().iter().map(|it| files::disk_bytes(it)).sum();
         target.set_store_slow(false);
 
