@@ -19,7 +19,7 @@ bug, named after its symptom.
 - [Pages, checkpoints and copies](page-store.md)
 - [Packs: checkpoints that cost what changed](packs.md)
 - [Data larger than memory](cold-pages.md)
-- [Waiting for a page without a thread](waiting-for-pages.md)
+- [Waiting for a page without a thread](waiting-for-pages.md), which [one read for a miss](one-read-for-a-miss.md) replaced
 - [The buffer](buffer.md)
 - [Streams of changes](listeners.md)
 - [One range of LSNs for each name](reused-names.md)
@@ -88,10 +88,14 @@ bug, named after its symptom.
 - [The audit trail](audit.md)
 - [Tokens at the home](tokens-at-home.md)
 - [Residency, and an app's managing token](residency.md)
-- [Using every core](threads.md)
+- [One loop in place of the serving threads](one-loop.md), and a design for [several](several-loops.md)
+- [The front door on an edge's loop](door-on-the-loop.md)
+- [A loop's links to other edges](links.md), and [those that fail only some of the time](bad-links.md)
+- [Where the time goes at the whole peak](where-the-time-goes.md)
+- [Using every core](threads.md), before the loop
 - [Working in turns](turns.md)
-- [Reading clients on a beat](beats.md)
-- [Waiting only when it pays](pacing.md)
+- [Reading clients on a beat](beats.md), before the loop
+- [Waiting only when it pays](pacing.md), before the loop
 - [What a request costs, and what made it cheaper](request-cost.md)
 - [Overload: holding instead of refusing](overload.md)
 - [Stalls, and why the allocator is jemalloc](stalls.md)
@@ -162,6 +166,7 @@ bug, named after its symptom.
 - [The simulation](simulation.md)
 - [The fault run](fault-run.md)
 - [Checking the promises against what clients saw](checking-the-promises.md)
+- [Each promise's judge](judges.md)
 - [Random queries against SQLite](random-queries.md)
 - [Reading the newest code against the promises](independent-review.md)
 - [Reading the code against what it relies on](review-against-specs.md)
