@@ -13,8 +13,34 @@ use futures::TryStreamExt;
 use std::collections::BTreeMap;
 use tidewater_model::shipping::Receipt;
 use tidewater_model::{DbId, ShardId, Timestamp};
+use tokio::sync::Semaphore;
 
 type Claims = BTreeMap<DbId, Claim>;
+
+/// After a lake node or a leader has changed, every group may ship records again to every shard, and
+/// each look-up reads the same fresh files. All at once, they flood the store, and no commit gets through.
+const LOOK_UPS_AT_ONCE: usize = 8;
+
+/// A node's turns at looking up. One that waits holds only its claims, and is dropped if its edge gives up.
+pub(crate) struct LookUps(Semaphore);
+
+impl Default for LookUps {
+    fn default() -> Self {
+        Self(Semaphore::new(LOOK_UPS_AT_ONCE))
+    }
+}
+
+impl LookUps {
+    /// Runs `look_up` in its turn, unless its caller has gone by then.
+    pub async fn in_turn<T>(
+        &self,
+        has_gone: impl FnOnce() -> bool,
+        look_up: impl Future<Output = T>,
+    ) -> Option<T> {
+        let _turn = self.0.acquire().await;
+        if has_gone() { None } else { Some(look_up.await) }
+    }
+}
 
 impl Lake {
     pub(crate) async fn settle(
@@ -77,5 +103,25 @@ impl Lake {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::cell::Cell;
+
+    #[tokio::test]
+    async fn a_flood_of_look_ups_runs_few_at_once_and_none_for_a_caller_that_has_gone() {
+        let (look_ups, running, most) = (LookUps::default(), Cell::new(0), Cell::new(0));
+        let look_up = async || {
+            running.update(|count| count + 1);
+            most.update(|most| running.get().max(most));
+            tokio::task::yield_now().await;
+            running.update(|count| count - 1);
+        };
+        let flood = (0..100).map(|number| look_ups.in_turn(move || number % 2 == 1, look_up()));
+        let done = futures::future::join_all(flood).await.into_iter().flatten().count();
+        assert_eq!((done, most.get()), (50, LOOK_UPS_AT_ONCE));
     }
 }

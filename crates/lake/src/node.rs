@@ -222,7 +222,11 @@ impl Lake {
     async fn carry_out(self, request: Output<Responder>, may_found: bool) -> Input<Responder> {
         match request {
             Output::Settle { caller, receipt, doubts } => {
-                caller.reply(&self.settle(receipt, doubts).await.map_err(Error::from));
+                let settle = self.settle(receipt, doubts);
+                if let Some(outcome) = self.look_ups.in_turn(|| caller.is_abandoned(), settle).await
+                {
+                    caller.reply(&outcome.map_err(Error::from));
+                }
                 Input::Tick
             }
             Output::Offer { to, number, mut offer } => {
