@@ -20,7 +20,7 @@ One 32-core machine carries about a twentieth of the peak, and its nodes share o
 | Machines | 236 virtual ones with 1,378 cores of AMD EPYC. 170 of five cores had 342 edges, 8 of eight had the lake, and 58 of eight had 92 generators and 29 stores with S3's delays |
 | **What was smaller** | A database had **30 rows** on average, where the benchmark's have 800, so nearly all pages were in memory. The traffic lasted **200 s**, and not 10 minutes. The lake had no history. Nodes were killed, and did not lose power |
 | What was worse | The network ran through tunnels on the machines' own cores, and a tenth of the edges' core time was stolen. The slowest machine was 2.5 times slower than the median |
-| The build | The `quick` profile, which leaves analytics and history unoptimised. It was `ce3c6793`: `9d51d831` with the front door, the links and the shortcuts of upgrades, as they were just before each was merged |
+| The build | The `quick` profile, which leaves analytics and history unoptimised. It was `9d51d831` with drafts of the front door (`072710d6`), the links (`864b8633` to `cbeea2b2`) and the shortcuts of upgrades (`0d8a3ad2`, `2962c7a7`), as they were shortly before those commits |
 
 ```sh
 hosts.py prepare plan hosts.txt --percent 100 --edge-rate 940 --rows 30 --stacks --seed 7000
@@ -120,9 +120,11 @@ Edges shipped those records again, and the lake [looks up](../crates/lake/src/do
 timed out, and the commonest function of Tidewater's there was decompression. The lake stayed so for six minutes after the traffic had ended. Twice we killed and restarted all of its nodes, and it
 fell back each time. This is probably the hang that [an earlier run](set-aside/peak.md#a-tenth) met after its store had filled. Edges went on serving.
 
+A lake node now runs eight look-ups at once, and drops one whose edge has given up. **That has not been tried against the stall,** which no test reproduces yet.
+
 ## What to do next
 
-1. Bound the lake's look-ups, let them share one read of a file, and show with a test of many groups that the lake recovers.
+1. Show with a test of many groups that the lake now recovers, and let its look-ups share one read of a file.
 2. Keep the catalog's group, or at least its calls, out of the way of an app's load.
 3. Give a region's edges and app servers a database's leader in one step. Several loops on an edge would also make large regions smaller.
 4. Refuse sooner at a full edge, so that its requests don't hold a client's room.
