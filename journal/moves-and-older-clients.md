@@ -85,6 +85,10 @@ others, and has the others read `NEW.cents` from the table (`lens/conversions.rs
 
 If another trigger sets the converted column too, a lookup would read its change, and a total would count that twice. Such a table keeps SQLite's behaviour.
 
+An independent tester, which was a model, found that we had let a `BEFORE` trigger see both steps while its `AFTER` partner saw one, which spoiled a total that 0.4.1 kept right. A table with
+such a trigger now keeps SQLite's behaviour too. It also found that a withdrawal left tidied columns out of its comparison, trusted triggers beside a partial copy, and that checking only the last
+version before a copy took a backfill for a repair. If only versions that have both columns were live, it still does, when the dropping file also archives the original.
+
 ## What stays open
 
 - What a trigger's `WHEN` or `WHERE` lets through is not judged. A trigger that uses a view which the older version lacks passes nothing on.

@@ -78,7 +78,7 @@ impl App {
     }
 }
 
-/// Whether a statement only deletes rows, or sets cells from constants and their own values. `None` if it changes
+/// Whether a statement only deletes rows, or sets one column from constants and its own value. `None` if it changes
 /// nothing that was there `before` its migration, in a table that `counts`.
 fn treats_rows_alike(
     sql: &str,
@@ -113,7 +113,8 @@ fn treats_rows_alike(
             is_other || tokens.is_any(at, &["SELECT", "rowid", "_rowid_", "oid"])
         })
     };
-    (!all.is_empty()).then(|| !is_joined && all.iter().all(is_alike))
+    (!all.is_empty())
+        .then(|| !is_joined && matches!(&all[..], [one] if one.0.len() == 1 && is_alike(one)))
 }
 
 /// Whether a rebuild takes every row, and gives no column another value than it had, NULLs aside. A

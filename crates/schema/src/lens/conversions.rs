@@ -8,10 +8,10 @@ use crate::effects::Write;
 use crate::names::{HIDDEN, INTERNAL, Names};
 use crate::sql::tokens::Span;
 use crate::sql::writes::{assigned_columns, assignments};
-use crate::sql::{Edits, Tokens, commas, quote};
+use crate::sql::{Edits, Tokens, commas, mentioned, quote};
 use crate::storage::{Storage, StoredTable};
 use crate::text::Entry;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use tidewater_model::ColumnId;
 use tidewater_model::schema::Schema;
 use tidewater_sqlite::clients::{CONVERTING_TRIGGER, FORMER_TRIGGER, STEPWISE_TRIGGER};
@@ -76,6 +76,12 @@ impl<'a> Trigger<'a> {
         Self { at, entry, tokens, write, is_after, list }
     }
 
+    fn writes(&self) -> bool {
+        let tokens = &self.tokens;
+        let mut starts = tokens.all().filter(|at| tokens.follows(*at, &["BEGIN", ";"]));
+        starts.any(|at| tokens.is_any(at, &["INSERT", "REPLACE", "UPDATE", "DELETE"]))
+    }
+
     fn edited(&self, prefix: Option<&str>, edit: impl FnOnce(&mut Edits)) -> (usize, Entry) {
         let (mut edits, mut name) = (Edits::new(&self.tokens), self.entry.name.clone());
         if let Some(prefix) = prefix {
@@ -129,13 +135,19 @@ impl Table<'_> {
                 None => others.push(trigger),
             }
         }
-        if converting.is_empty() || others.iter().all(|it| it.write != Write::Update) {
+        if converting.is_empty() || others.is_empty() {
             return None;
         }
         let outputs = converting.iter().flat_map(|it| it.0.outputs.iter().copied());
         let outputs = Columns::from_iter(self.stored.with_generated_from(outputs.collect()));
         let uses_outputs =
             |it: &Trigger| !self.columns_in(&it.tokens, it.tokens.all()).is_disjoint(&outputs);
+        // Such a trigger must see each step, and those that balance it must then see each too.
+        let is_stepwise =
+            |it: &Trigger| !it.is_after && it.write == Write::Update && uses_outputs(it);
+        if others.iter().any(|it| is_stepwise(it) && it.writes()) {
+            return None;
+        }
         if others.iter().any(|it| it.is_after && uses_outputs(it)) {
             let mut watched = &outputs | &Columns::from_iter(self.stored.primary_key.clone());
             watched.extend(converting.iter().flat_map(|it| &it.0.inputs));
@@ -146,7 +158,11 @@ impl Table<'_> {
                 .iter()
                 .enumerate()
                 .filter(|it| converting.iter().all(|own| own.1.at != it.0));
-            if rest.any(|(_, it)| it.kind == "trigger" && self.is_changed_by(it, &watched)) {
+            let reached = self.reached(entries);
+            let may_fire = |it: &Entry| {
+                it.kind == "trigger" && reached.contains(&it.table_name.to_ascii_lowercase())
+            };
+            if rest.any(|(_, it)| may_fire(it) && self.is_changed_by(it, &watched)) {
                 return None;
             }
         }
@@ -209,6 +225,31 @@ impl Table<'_> {
         !tokens.level(filter.clone()).any(|at| tokens.is(at, "OR"))
             && (["rowid", "_rowid_", "oid"].into_iter().any(pins)
                 || !key.is_empty() && key.iter().all(|it| pins(&self.name_of(*it))))
+    }
+
+    /// The tables and views that a write to this one may reach by triggers and foreign keys, in lower case.
+    fn reached(&self, entries: &[Entry]) -> HashSet<String> {
+        let owner = |it: &Entry| it.table_name.to_ascii_lowercase();
+        // Each is a name, with one that a write to it may reach.
+        let mut links = Vec::new();
+        for entry in entries {
+            if entry.kind == "trigger" {
+                links.extend(mentioned([&entry.sql]).into_iter().map(|it| (owner(entry), it)));
+            } else if entry.kind == "table" {
+                let tokens = Tokens::new(&entry.sql);
+                let parents = tokens.all().filter(|at| tokens.follows(*at, &["REFERENCES"]));
+                links
+                    .extend(parents.map(|at| (tokens.name(at).to_ascii_lowercase(), owner(entry))));
+            }
+        }
+        let mut reached = HashSet::from([self.name.to_ascii_lowercase()]);
+        loop {
+            let next = Vec::from_iter(links.extract_if(.., |it| reached.contains(&it.0)));
+            if next.is_empty() {
+                return reached;
+            }
+            reached.extend(next.into_iter().map(|it| it.1));
+        }
     }
 
     /// Whether a trigger may set one of these columns, or take a row away.

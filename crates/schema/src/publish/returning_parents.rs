@@ -65,10 +65,15 @@ impl<'a> Return<'a> {
         // A row that is nothing but its key is the same row.
         self.values().next()?;
         let is_copy = effects.fills_from(new.id, old.id);
-        if is_copy && self.are_kept_in_step() {
+        let sql = is_copy.then(|| self.copying_statement(app)).flatten();
+        let takes_all = sql.as_ref().is_some_and(|sql| {
+            let copy = CopyStatement::read(sql, old, new);
+            copy.filter.is_none() && copy.on_conflict.is_none()
+        });
+        if takes_all && self.are_kept_in_step() {
             return None;
         }
-        let by_copy = is_copy.then(|| self.differences_from_copy(app, effects)).flatten();
+        let by_copy = sql.and_then(|sql| self.differences_from_copy(app, &sql));
         let differences = by_copy.unwrap_or_else(|| {
             let namesake = |was: &Column| Some(self.differs(named(new, &was.name)?.id, was.id));
             self.values().filter_map(namesake).collect()
@@ -133,25 +138,30 @@ impl<'a> Return<'a> {
         })
     }
 
-    /// The ways in which the new parent may differ from what the release's copy would make of the old one
-    /// now. `None` unless one statement made the copy, and kept the keys.
-    fn differences_from_copy(&self, app: &App, effects: &Effects) -> Option<Vec<String>> {
-        let (new, old) = (self.new, self.old);
+    /// The release's statement that copies the old parent to the new, if just one does.
+    fn copying_statement(&self, app: &App) -> Option<String> {
         let release = app.version(app.last_standing_release())?;
         let file = Tokens::new(&release.sql);
         let fills = |sql: &&str| {
-            copy::target(sql, &old.name).is_some_and(|it| it.eq_ignore_ascii_case(&new.name))
+            copy::target(sql, &self.old.name)
+                .is_some_and(|it| it.eq_ignore_ascii_case(&self.new.name))
         };
         let statements = file.statements().into_iter().map(|it| file.text(it));
         let [sql] = Vec::from_iter(statements.filter(fills))[..] else { return None };
+        Some(sql.to_owned())
+    }
+
+    /// The ways in which the new parent may differ from what that statement would make of the old one now.
+    /// `None` unless it kept the keys.
+    fn differences_from_copy(&self, app: &App, sql: &str) -> Option<Vec<String>> {
+        let (new, old) = (self.new, self.old);
         let copy = CopyStatement::read(sql, old, new);
         let key = &self.leaving.parent_columns;
         let mut pairs = key.iter().zip(&self.returning.parent_columns);
         pairs.all(|(to, from)| copy.sources.contains(&(*to, Source::Plain(*from)))).then_some(())?;
 
         let (mut differences, mut computed) = (Vec::new(), Vec::new());
-        let values = copy.sources.iter().filter(|it| !key.contains(&it.0));
-        for (id, source) in values.filter(|it| !effects.sets(new.id, it.0)) {
+        for (id, source) in copy.sources.iter().filter(|it| !key.contains(&it.0)) {
             match source {
                 Source::Plain(from) => differences.push(self.differs(*id, *from)),
                 Source::Computed(inputs) if inputs.is_empty() => {}

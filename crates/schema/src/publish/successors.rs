@@ -71,20 +71,21 @@ pub fn abandoned(app: &App, migration: &Migration) -> Result<BTreeSet<Place>, Mi
     Ok(abandoned)
 }
 
-/// The last version before each release that read one of these columns, if that was live beside the release
-/// and is retired by now. What its clients wrote is as lost as a live version's writes would be.
+/// The retired versions that were live beside a release which read one of these columns. What their clients
+/// wrote is as lost as a live version's writes would be.
 fn retired_since_a_copy(app: &App, vacated: &[Vacated]) -> Result<Vec<Arc<AppVersion>>, Mistake> {
-    let mut clients = Vec::new();
+    let mut clients = BTreeSet::new();
     let releases = app.changing_rows(app.first()).filter(|_| !vacated.is_empty());
-    for release in releases.filter(|it| *it <= app.oldest_live() && *it < app.newest()) {
-        if app.stored(release).is_some_and(|it| it.oldest_live < release) {
-            let effects = app.effects(release)?;
+    for release in releases.filter(|it| *it < app.newest()).filter_map(|it| app.stored(it)) {
+        let retired = release.oldest_live.0..release.version.min(app.oldest_live()).0;
+        if !retired.is_empty() {
+            let effects = app.effects(release.version)?;
             if vacated.iter().any(|it| effects.reads(it.place)) {
-                clients.extend(app.version(Version(release.0 - 1)));
+                clients.extend(retired.map(Version).filter(|it| !app.is_withdrawn(*it)));
             }
         }
     }
-    Ok(clients)
+    Ok(clients.into_iter().filter_map(|it| app.version(it)).collect())
 }
 
 fn gap(app: &App, client: &AppVersion, (version, stray): &(Version, Stray)) -> Mistake {

@@ -601,6 +601,8 @@ fn a_write_that_is_passed_between_columns_fires_other_triggers_as_one_write_does
          CREATE TRIGGER t AFTER UPDATE ON jobs BEGIN
          UPDATE jobs SET edits = edits + 1 WHERE id = new.id; INSERT INTO log VALUES (new.edits); END;"
             .into(),
+        log("i AFTER INSERT ON jobs", "new.cents"),
+        log("t AFTER UPDATE ON jobs", change) + "CREATE TRIGGER d AFTER DELETE ON leads BEGIN DELETE FROM jobs; END;",
         "ALTER TABLE jobs ADD gross AS (cents * 2);".to_owned()
             + &log("t AFTER UPDATE ON jobs", "new.gross - old.gross"),
     ] {
@@ -646,5 +648,48 @@ fn triggers_that_test_or_correct_a_converted_value_see_an_older_clients_write() 
         ));
         assert_eq!(fleet.try_sql(1, "UPDATE jobs SET price = -1").is_ok(), expected == "0|0");
         assert_eq!(fleet.sql(3, "SELECT cents, what FROM jobs, log"), expected);
+    }
+}
+
+#[test]
+fn a_total_that_triggers_keep_before_and_after_an_update_follows_a_converted_column() {
+    for list in ["", "OF cents"] {
+        let mut fleet = Fleet::new(JOBS);
+        fleet.sql(1, "INSERT INTO jobs(id, price) VALUES (1, 5)");
+        fleet.publish(&format!(
+            "{CONVERT} {BOTH_COLUMNS} INSERT INTO log VALUES (500);
+             CREATE TRIGGER b BEFORE UPDATE {list} ON jobs BEGIN UPDATE log SET what = what - old.cents; END;
+             CREATE TRIGGER a AFTER UPDATE {list} ON jobs BEGIN UPDATE log SET what = what + new.cents; END;"
+        ));
+        fleet.sql(1, "UPDATE jobs SET price = 9");
+        let mut totals = fleet.sql(2, "SELECT what FROM log");
+        fleet.publish(
+            &("DROP TRIGGER add_price; DROP TRIGGER set_price;".to_owned()
+                + &contract("price", "cents")),
+        );
+        fleet.sql(1, "UPDATE jobs SET price = 9");
+        totals += &fleet.sql(3, "SELECT what FROM log");
+        assert_eq!(totals, "900900", "{list}");
+    }
+}
+
+#[test]
+fn an_archive_of_the_original_does_not_hide_a_stale_copy() {
+    let mut fleet = Fleet::new(JOBS);
+    fleet.publish("ALTER TABLE jobs ADD cents");
+    fleet.publish("UPDATE jobs SET cents = price * 100");
+    let file = format!("CREATE TABLE prices AS SELECT id, price FROM jobs; {DROP}");
+    assert!(fleet.try_publish(&file, Some(4)).unwrap_err().cause.contains("may lack"));
+}
+
+#[test]
+fn only_one_statement_that_sets_one_column_alike_has_no_changes_that_may_balance() {
+    for (sql, may) in [
+        ("UPDATE jobs SET price = price / 100", false),
+        ("UPDATE jobs SET price = price - 10, site = site + 10", true),
+    ] {
+        let mut fleet = Fleet::new(JOBS);
+        fleet.publish(sql);
+        assert_eq!(fleet.app.may_balance_changes(fleet.app.newest(), &|_| true).unwrap(), may);
     }
 }

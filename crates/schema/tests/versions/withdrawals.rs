@@ -187,6 +187,17 @@ fn a_withdrawal_gives_children_back_only_to_the_same_parents() {
             true,
         ),
         (all("name", "name") + &in_step("t", "u"), "REPLACE INTO u VALUES (1, 'South')", false),
+        (
+            all("name, open", "name, 1") + "UPDATE u SET name = trim(name)",
+            "REPLACE INTO u VALUES (1, 'South', 1)",
+            false,
+        ),
+        (all("name", "name") + "UPDATE u SET name = trim(name)", "SELECT 1", true),
+        (
+            some("East") + &in_step("t", "u") + &in_step("u", "t"),
+            "INSERT INTO u VALUES (1, 'South')",
+            false,
+        ),
         (some("North"), "INSERT INTO u VALUES (2, 'South')", true),
         (some("North") + "DROP TABLE t", "REPLACE INTO u VALUES (1, 'South')", false),
         (some("East"), "INSERT INTO u VALUES (1, 'South')", false),
