@@ -211,16 +211,14 @@ impl Restore<'_> {
         let follows = |it: &Object| self.since.followers.contains(it.owner());
         for object in then.iter().filter(|it| it.lists_rows(then) && !follows(it)) {
             let is_there = now.iter().any(|it| it.has_rows() && it.name == object.name);
-            let mut rows = None;
-            // If a formula has changed since, the rows that come back take today's.
-            for read in
-                [ComparedTable::new, ComparedTable::computing].into_iter().filter(|_| is_there)
-            {
-                // The unique values that count are today's.
-                let [was, is] =
-                    [read(self.wanted, &object.name)?, read(self.current, &object.name)?];
-                rows = rows.or((is.sql == was.sql && is.copied == was.copied).then_some(is));
-            }
+            // If the table has changed since, a formula or one of its inputs may have. The rows that come
+            // back then take today's values.
+            let is_same = now.iter().any(|it| it.name == object.name && it.sql == object.sql);
+            let read = if is_same { ComparedTable::new } else { ComparedTable::computing };
+            let was = read(self.wanted, &object.name)?;
+            // The unique values that count are today's.
+            let rows = is_there.then(|| read(self.current, &object.name)).transpose()?;
+            let mut rows = rows.filter(|rows| rows.sql == was.sql && rows.copied == was.copied);
             if rows.is_some() && object.kind == "shadow" && !stays(object, [now, then]) {
                 // A shadow table's columns have the same names whatever they stand for.
                 let columns = |file| -> Result<Vec<_>> {

@@ -35,6 +35,7 @@ cases! {
     stop_retirement_strands_a_database_on_a_withdrawn_version,
     stop_second_withdrawn_file_is_taken_for_the_first,
     stop_staged_release_makes_a_strict_tables_formula_unreadable,
+    stop_withdrawal_fails_though_both_parents_hold_the_same,
     stop_withdrawal_of_a_refilled_lookup_table_strands_its_databases,
     wrong_analysts_compute_a_failed_databases_column_by_the_new_formula,
     wrong_analysts_compute_a_staged_databases_column_by_the_old_formula,
