@@ -92,6 +92,7 @@ bug, named after its symptom.
 - [The front door on an edge's loop](door-on-the-loop.md)
 - [A loop's links to other edges](links.md), and [those that fail only some of the time](bad-links.md)
 - [Where the time goes at the whole peak](where-the-time-goes.md)
+- [Comparing variants within one run](comparing-variants.md)
 - [Using every core](threads.md), before the loop
 - [Working in turns](turns.md)
 - [Reading clients on a beat](beats.md), before the loop
