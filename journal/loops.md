@@ -46,3 +46,38 @@ connection, as to a node of 0.4.1, it passes the message to `Net`, so that the l
 The core still does no I/O. A request that misses a page has had no effect. The core keeps it, and gives an output that names a file, a range and
 an id. The loop submits the turn's reads in one system call, and later feeds the core each read's bytes or its error. The core then runs the
 request again. The simulation carries out the same outputs, with delays and errors. Nothing is polled.
+
+## What the parts gave together
+
+Release builds of 0.4.1 and `42361d5c` ran `tidewater bench --seed 7 --rate 2000 --seconds 60` alternately, on a quiet 32-core EPYC. The new build's clients used the direct
+protocol, and 0.4.1's used HTTP/2. PostgreSQL 18 ran for 30 s after each run of 0.4.1, with 64 connections. No answer was wrong, and no request failed.
+
+| Runs in order | 0.4.1 | The loop | PostgreSQL |
+| --- | --- | --- | --- |
+| Writes for each core-second | 426, 442, 433 | 568, 582, 578 | 377, 388, 403 |
+| Write median, ms | 6.0, 5.8, 5.9 | 3.0, 2.5, 2.7 | 3.6, 3.4, 3.0 |
+| Write p99, ms | 11.7, 11.0, 11.3 | 10.2, 8.6, 9.1 | 12.8, 11.6, 10.4 |
+| Read median, ms | 4.4, 4.1, 4.3 | 2.0, 1.6, 1.8 | 0.6, 0.6, 0.5 |
+| Read p99, ms | 9.7, 8.8, 9.2 | 6.9, 5.8, 6.0 | 2.8, 2.5, 2.3 |
+
+That is 1.5 times PostgreSQL, where the target at this rate is 2. PostgreSQL kept 10 ms in one run at 1,000 writes a second, with 333 for each core-second.
+
+The new build then ran higher rates in turn on one cluster, for 15 s each.
+
+| Offered | Served | Writes for each core-second | Write p99, ms | Refused |
+| --- | --- | --- | --- | --- |
+| 3,000 | 3,006, 2,994, 2,995 | 805, 799, 806 | 45, 54, 59 | None |
+| 4,000 | 3,857, 3,391, 3,997 | 959, 802, 1,008 | 4,260, 8,520, 132 | 0, 344, 0 |
+| 6,000 | 3,023, 2,772, 3,106 | 777, 661, 738 | About 17,000 | 51,000 to 118,000 |
+| 8,000 | 2,535, 2,271, 2,314 | 623, 553, 568 | About 20,000 | 377,000 to 426,000 |
+
+**So the region now tops out near 4,000 writes a second, on 4 of its 12 cores, and serves less when it is offered more.** 0.4.1 once reached 5,000 on another machine, and was
+not run above 2,000 here. Our guess that the prototype's cost would carry over was wrong. A request costs 248 µs at 2,000, of which the three loops take 204, where the prototype's took 94 to 100.
+
+## What stands in the way
+
+- **Each loop is 95% busy at 2,000, and still serves twice that.** So about half of its time there is spent for each turn, and not for each request. On another machine a loop made five
+  system calls a request at that rate. Its [profile](one-loop.md#where-the-loops-time-goes) is flat, so fewer and larger turns are the likeliest gain, with fewer of Raft's messages. Requests in a turn have not been counted.
+- **A request runs 2.5 times, for 1.5 misses.** [The reads' entry](one-read-for-a-miss.md#what-to-do-next) lists what to try.
+- **One loop is the ceiling of an edge.** [Several loops](several-loops.md) are designed and not built.
+- **Overload costs work.** In an overloaded run, tokio's threads took 7 to 9 µs a request on each edge, against 1 or 2 before. Calls have no deadline yet.
