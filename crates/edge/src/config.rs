@@ -8,6 +8,8 @@ pub struct Config {
     /// Its seed also seeds the edge's own randomness.
     pub raft: tidewater_replication::Config,
     pub region: String,
+    /// How many loops the node's groups are dealt to.
+    pub loops: usize,
     /// The lake nodes to ask who ingests what.
     pub lakes: Vec<NodeId>,
     /// The cap on records that the lake has not confirmed.
@@ -53,6 +55,7 @@ impl Config {
         Self {
             raft: tidewater_replication::Config::new(me, seed),
             region: region.into(),
+            loops: 1,
             lakes: Vec::new(),
             buffer_bytes: 1 << 30,
             page_cache_bytes: 1 << 30,

@@ -33,6 +33,9 @@ use turn::Loop;
 
 /// A turn, or a write to the log, that takes longer than this is counted.
 const STALL: Duration = Duration::from_millis(15);
+/// Past this many, the log and the links would fill before the loops do.
+const MOST_LOOPS: usize = 16;
+const DEV_LOOPS: usize = 2;
 const LOOK_FOR_MARK_EVERY: Duration = Duration::from_millis(250);
 const CATALOG_WAIT: Duration = Duration::from_secs(4);
 /// Set, an edge makes a checkpoint every few seconds, so that a short run meets copies. It is off as it
@@ -139,7 +142,11 @@ pub fn start(net: Net) -> io::Result<Edge> {
 fn config(net: &Net) -> io::Result<Config> {
     let (cluster, node) = (net.config(), net.my_config());
     let stats = rustix::fs::statvfs(&node.dir)?;
+    // The edges of a `dev` cluster share one machine.
+    let cores = std::thread::available_parallelism()?.get();
+    let cores = if cluster.dev.is_some() { cores.min(DEV_LOOPS) } else { cores };
     let mut config = Config {
+        loops: cluster.edge.threads.map_or(cores, usize::from).clamp(1, MOST_LOOPS),
         lakes: lakes(net),
         catalog_wait: CATALOG_WAIT,
         lease: Some(cluster.lease),
