@@ -19,6 +19,7 @@ mod listeners;
 mod measure;
 mod nodes;
 mod orm;
+mod package;
 mod pasts;
 mod paths;
 mod phases;
@@ -54,6 +55,8 @@ use traffic::{Load, Target, Traffic};
 const POSTGRES_CONNECTIONS: [usize; 4] = [32, 64, 128, 256];
 /// The app's rows take this many times the page caches of its edges together.
 const DATA_TO_CACHES: u64 = 4;
+/// With `--in-memory`, those caches take this many times the rows, which leaves room for new ones.
+const ROOM_IN_MEMORY: u64 = 4;
 const LEAST_PAGE_CACHE: u64 = 16 << 20;
 
 #[derive(Debug, clap::Args)]
@@ -82,6 +85,13 @@ pub struct Options {
     /// The same as --clients stock. Builds up to 0.3.1 need it
     #[arg(long, conflicts_with = "clients")]
     stock_clients: bool,
+    /// Send the app's traffic through the real npm package, with tests/clients/js/app-server.js as this file
+    #[arg(long, value_name = "FILE")]
+    #[arg(conflicts_with_all = ["clients", "stock_clients", "variants", "scenario", "traffic", "regions", "evacuate"])]
+    package: Option<PathBuf>,
+    /// Give each system room for all of the app's rows in its cache, and leave the kernel's cache alone
+    #[arg(long, conflicts_with = "url")]
+    in_memory: bool,
     /// The cores that each system's servers get for the app's traffic [default: half, up to 12]
     #[arg(long, conflicts_with = "url", value_name = "N", value_parser = value_parser!(u16).range(1..))]
     cores: Option<u16>,
@@ -325,9 +335,8 @@ impl Options {
     fn page_cache_bytes(&self) -> Option<u64> {
         let data = u64::from(self.size().0) * u64::from(self.size().1) * app::ROW_BYTES;
         let is_ours = self.traffic() == Traffic::App && self.url.is_none();
-        is_ours.then_some(
-            (data / DATA_TO_CACHES / u64::from(3 * self.regions())).max(LEAST_PAGE_CACHE),
-        )
+        let caches = if self.in_memory { ROOM_IN_MEMORY * data } else { data / DATA_TO_CACHES };
+        is_ours.then_some((caches / u64::from(3 * self.regions())).max(LEAST_PAGE_CACHE))
     }
 
     fn set_cores_aside(&self) -> Result<Cores> {
@@ -526,6 +535,7 @@ impl Options {
             threads: self.threads(),
             traffic: self.traffic(),
             releases: self.releases(),
+            keeps_files_cold: !self.in_memory,
             gives_up: false,
             start_at: self.start_at,
         }

@@ -168,6 +168,8 @@ pub struct Load {
     pub threads: usize,
     pub traffic: Traffic,
     pub releases: Releases,
+    /// Drops the app's files from the kernel's cache.
+    pub keeps_files_cold: bool,
     /// Ends the run once so many requests have been slow that its p99 can't be within the limit.
     pub gives_up: bool,
     pub start_at: Option<jiff::Timestamp>,
