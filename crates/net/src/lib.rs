@@ -29,6 +29,7 @@ mod probing;
 mod segments;
 mod settings;
 pub mod tls;
+mod together;
 mod tunnels;
 mod upkeep;
 mod versions;
