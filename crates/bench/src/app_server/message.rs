@@ -18,6 +18,10 @@ pub struct Message<'a> {
 }
 
 impl Message<'_> {
+    pub fn database(&self) -> &str {
+        self.path.split('/').nth(2).expect("it starts with /db/NAME/")
+    }
+
     pub fn pipeline_path(&self) -> String {
         [&self.path, "v2/pipeline"].concat()
     }

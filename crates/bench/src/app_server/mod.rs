@@ -1,8 +1,8 @@
 //! One app server that uses the package in `clients/node`, and does no more than that does.
 //!
 //! It has one connection to each edge that it uses. It learns a database's leader only from its
-//! own replies, and until then asks a random edge of its region. What it sends in one turn leaves
-//! together, as in Node. Only under a scenario does it repeat a request as the package would, since in
+//! own replies, and until then asks the name's keeper, or in a small region a random edge. What it sends
+//! in one turn leaves together, as in Node. Only under a scenario does it repeat a request as the package would, since in
 //! any other run a failure must show.
 
 mod budget;
@@ -25,6 +25,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+use tidewater_catalog::Keepers;
+use tidewater_model::NodeId;
 
 /// The least that a run stands for.
 pub const APP_SERVERS_IN_A_REGION: usize = 8;
@@ -67,7 +69,7 @@ impl AppServer {
         let deadline = Instant::now() + self.retry_for;
         let (mut tries, mut failed, mut may_be_applied) = (0, None, false);
         loop {
-            failed = self.pick(db, failed).await;
+            failed = self.pick(db, message, failed).await;
             let outcome = match failed {
                 Some(edge) => self.try_at(edge, db, message, tries).await,
                 None => Err(Failure::Refused(format!("{CANT_CONNECT}: no edge answers"))),
@@ -131,12 +133,13 @@ impl AppServer {
     }
 
     /// The best edge that is connected. `failed` is the one that this request tried last.
-    async fn pick(&self, db: u32, failed: Option<usize>) -> Option<usize> {
+    async fn pick(&self, db: u32, message: &Message<'_>, failed: Option<usize>) -> Option<usize> {
         let answers = |place: usize| self.edges[place].is_answering();
         let is_other = |place| Some(place) != failed && answers(place);
         for _ in 0..RETRY_FOR.div_duration_f64(LOOK_AGAIN) as u32 {
-            let best = self.nearest(db, |place| is_other(place) && self.edges[place].is_sound());
-            let best = best.or_else(|| self.nearest(db, is_other));
+            let is_sound = |place| is_other(place) && self.edges[place].is_sound();
+            let best = self.nearest(db, message, failed.is_some(), is_sound);
+            let best = best.or_else(|| self.nearest(db, message, true, is_other));
             if let Some(place) = best.or_else(|| failed.filter(|place| answers(*place))) {
                 return Some(place);
             }
@@ -147,18 +150,34 @@ impl AppServer {
     }
 
     /// It dials the better edges that it passes over, for later requests.
-    fn nearest(&self, db: u32, is_fit: impl Fn(usize) -> bool) -> Option<usize> {
+    fn nearest(
+        &self,
+        db: u32,
+        message: &Message<'_>,
+        may_leave: bool,
+        is_fit: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
         let leader = usize::from(self.leaders[db as usize].load(Relaxed)).checked_sub(1);
         if leader.is_some_and(&is_fit) {
             return leader;
         }
         let region = leader.map_or(&self.region, |leader| &self.edges[leader].region);
-        [Some(region), None].into_iter().find_map(|region| {
-            let is_there = |place: &usize| region.is_none_or(|it| self.edges[*place].region == *it);
-            let there = (0..self.edges.len()).filter(is_there);
-            let there = there.inspect(|place| drop(self.edges[*place].dial_if_due(false)));
-            there.filter(|place| is_fit(*place)).choose(&mut rand::rng())
-        })
+        let (near, far): (Vec<_>, _) =
+            (0..self.edges.len()).partition(|place| self.edges[*place].region == *region);
+        let node = |place: &usize| NodeId(self.edges[*place].node() as u32);
+        let keepers = Keepers::among(near.iter().map(node).collect());
+        let fit = |mut places: Vec<usize>| {
+            places.iter().for_each(|place| drop(self.edges[*place].dial_if_due(false)));
+            places.retain(|place| is_fit(*place));
+            places
+        };
+        let near = fit(near);
+        let place_of = |id| near.iter().copied().find(|place| node(place) == id);
+        match keepers.first_for(message.database(), |id| place_of(id).is_some()) {
+            Some(keeper) => place_of(keeper),
+            None if near.is_empty() && may_leave => fit(far).into_iter().choose(&mut rand::rng()),
+            None => near.into_iter().choose(&mut rand::rng()),
+        }
     }
 }
 
