@@ -103,7 +103,7 @@ async fn start(net: Net) -> Result<Option<Running>> {
     if let Some(edge) = edge.clone().filter(|_| authority.needs_tokens()) {
         tokio::spawn(crate::earlier::take_from_homes(edge, revocations.clone()));
     }
-    let control = tidewater_control::Control::start(router.clone());
+    let control = tidewater_control::Control::start(router.clone(), 1);
     let spreading = revocations.clone();
     control.spread_erasures_with(move |db| {
         let revocations = spreading.clone();
