@@ -89,6 +89,7 @@ pub fn start(net: Net, store: Arc<dyn ObjectStore>) -> Lake {
 
 pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> Lake {
     let calls = net.serve_all(&[Service::Ship, Service::Lake]);
+    net.serve_in_parts(Service::Shipments, Service::Ship);
     let mut objects = Objects::new(store, options.config.cache.as_u64(), net.cluster());
     objects.canvass = Some(canvass::Canvass::new(net.clone(), options.folder.as_deref()));
     let lake = Lake {

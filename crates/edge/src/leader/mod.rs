@@ -41,7 +41,7 @@ pub use previews::{Found, Preview, PreviewKey, Previews, WantedPreview};
 pub use quota::Quota;
 pub use rewrites::{LargeWrite, NextTry, PUT_OFF, Rewrites, Try, is_put_off};
 pub use rifts::{Rifts, Screened};
-pub use shipper::{Gathered, Shipper, cost};
+pub use shipper::{Gathered, Shipper, cost, since_tick};
 pub use staging::{CommitKind, Ready, Staging};
 pub use sweep::{SWEEP_QUOTA, Sweep};
 pub use turns::{Turn, Turns, Want};

@@ -7,7 +7,8 @@ use super::callers::{Caller, Callers};
 use super::effort::Effort;
 use super::jobs::Jobs;
 use super::reads::Reads;
-use super::{Facts, Inbox, Input, STALL, lakes, sending, shipping};
+use super::shipping::Shipping;
+use super::{Facts, Inbox, Input, STALL, lakes, sending};
 use crate::{Core, Output};
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -253,6 +254,7 @@ impl Loop {
     }
 
     fn carry_out(&mut self) {
+        let mut shipping = Shipping::default();
         for output in self.core.take_outputs() {
             match output {
                 Output::Reply(id, reply) => {
@@ -268,7 +270,7 @@ impl Loop {
                     sending::send_message(&self.net, &self.inbox, &mut self.core, to, &message);
                 }
                 Output::Ship(id, to, shipment) => {
-                    shipping::start(self.net.clone(), self.inbox.clone(), id, to, shipment);
+                    shipping.add(&self.net, &self.inbox, id, to, shipment);
                 }
                 Output::Read(read) => self.reads.push(read),
                 Output::Job(job) => self.jobs.run(job),
@@ -279,6 +281,7 @@ impl Loop {
                 }
             }
         }
+        shipping.flush(&self.net, &self.inbox);
     }
 
     /// The links go first, so that followers start early. Returns when the next turn is due at the latest.
