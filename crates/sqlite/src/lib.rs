@@ -13,6 +13,7 @@
 mod adoption;
 mod client_keys;
 pub mod clients;
+mod converted_rows;
 pub mod declared;
 mod keeping;
 pub mod limits;

@@ -421,6 +421,8 @@ structures! {
                 "sqlite3ExprCodeGeneratedColumn(it, table, column, target)";
             pub code_all_generated(table: Table, columns: i32) =
                 "sqlite3ComputeGeneratedColumns(it, columns, table)";
+            pub open_to_read(table: Table, cursor: i32) =
+                "sqlite3OpenTable(it, cursor, sqlite3SchemaToIndex(it->db, table->pSchema), table, OP_OpenRead)";
             pub code_unique_failure(index: Index) = "sqlite3UniqueConstraint(it, OE_Abort, index)";
             report(text: Text) = r#"sqlite3ErrorMsg(it, "%s", text)"#;
             print(text: Text) -> Address = r#"sqlite3MPrintf(it->db, "%s", text)"#;
@@ -554,7 +556,7 @@ constants! {
     }
     // Instructions.
     u8 {
-        OP_AddImm = 87, OP_BitAnd = 103, OP_BitOr = 104, OP_Cast = 89, OP_Column = 95,
+        OP_AddImm = 87, OP_BitAnd = 103, OP_BitOr = 104, OP_Cast = 89, OP_Close = 123, OP_Column = 95,
         OP_Copy = 81, OP_Eq = 54, OP_FkIfZero = 50, OP_GetSubtype = 185, OP_Goto = 9,
         OP_IdxGT = 41, OP_IdxRowid = 144, OP_If = 16, OP_IfNot = 17, OP_IfPos = 60,
         OP_Insert = 129, OP_Integer = 72, OP_IsNull = 51, OP_MakeRecord = 98, OP_Ne = 53,
@@ -588,7 +590,7 @@ constants! {
         COLFLAG_STORED = 64, COLFLAG_VIRTUAL = 32, MEM_Blob = 16, MEM_Int = 4,
         MEM_IntReal = 32, MEM_Null = 1, MEM_Real = 8, MEM_Str = 2, MEM_Term = 512,
         MEM_TypeMask = 3519, MEM_Zero = 1024, SQLITE_JUMPIFNULL = 16, SQLITE_NOTNULL = 144,
-        TERM_VIRTUAL = 2,
+        SQLITE_NULLEQ = 128, TERM_VIRTUAL = 2,
     }
     // Flags of expressions, queries, tables, functions and connections.
     u32 {
