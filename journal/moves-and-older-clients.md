@@ -87,7 +87,29 @@ If another trigger sets the converted column too, a lookup would read its change
 
 An independent tester, which was a model, found that we had let a `BEFORE` trigger see both steps while its `AFTER` partner saw one, which spoiled a total that 0.4.1 kept right. A table with
 such a trigger now keeps SQLite's behaviour too. It also found that a withdrawal left tidied columns out of its comparison, trusted triggers beside a partial copy, and that checking only the last
-version before a copy took a backfill for a repair. If only versions that have both columns were live, it still does, when the dropping file also archives the original.
+version before a copy took a backfill for a repair.
+
+## Three guesses that had to go
+
+Each of these had been mended twice, and a third tester, also a model, broke each again. So we removed them.
+
+**That a later copy makes an earlier one a repair.** `UPDATE jobs SET title = 'free' WHERE price = 0` and then a conversion of `price` has the same effects as a backfill of `cents` and
+then an archive of `price`. Excusing the first only if triggers keep the later copy up, or only if that is in the same table, would each leave a narrower hole. Now every copy counts. The price is
+one `--abandon-writes` for a sound conversion of a column that an old repair read, as a plain drop already had. That option gives up all of the column's copies, so the refusal now names each one that lacks writes.
+
+**That the row in the table is still `NEW`.** A subquery has no collation, and finds nothing once an earlier trigger's cascade has deleted the row. A search of the triggers' text for what might change the row
+could never see a database's own tables. Now SQLite reads the row once, straight after the converting triggers, into a copy of the registers that hold `NEW` (`sqlite/src/converted_rows.rs`). The triggers' text is
+left alone, and the search is gone, so a trigger that corrects the converted column no longer costs the table its single firing.
+
+| Option | Why not |
+| --- | --- |
+| Add `COLLATE` to the subquery | An explicit collation outranks the other operand's, and a column's doesn't |
+| Overwrite SQLite's own registers from a function | An `INSERT … SELECT` loads a constant default once, so the next row would be stored with the last one's value |
+| Go back to two firings | That was the first bug |
+
+A `BEFORE INSERT` trigger that names the converted column can't be given its value. Its table keeps SQLite's behaviour, so that all of its triggers have one account of the write.
+
+**That triggers in both directions keep two tables in step.** See [the withdrawal's entry](bugs/withdrawal-gives-children-to-other-rows.md).
 
 ## What stays open
 

@@ -118,7 +118,7 @@ impl App {
             Tracer { app: self, releases, newest: &newest.schema, lineages: BTreeMap::new() };
         let mut departures = Vec::new();
         for it in vacated.iter().filter(|it| has(&client.schema, it.place)) {
-            let (from, mut heirs) = (it.place, tracer.heirs(it.place, client)?);
+            let (from, mut heirs) = (it.place, tracer.heirs(it.place)?);
             let is_in_successor = |heir: &Place| it.successors.contains(&heir.0);
             heirs.retain(|heir, _| {
                 it.is_dropped || is_in_successor(heir) || Some(*heir) == it.namesake
@@ -183,7 +183,10 @@ struct Tracer<'a> {
 impl Tracer<'_> {
     /// Where the releases after the client's take a column's values. A copy that is dropped in its
     /// turn passes them on. One that stays is an ordinary column, whatever is later computed from it.
-    fn heirs(&mut self, from: Place, client: &AppVersion) -> Result<Heirs> {
+    ///
+    /// Every copy counts, however many follow it. Nothing tells a repair and then a move from a move and
+    /// then an archive.
+    fn heirs(&mut self, from: Place) -> Result<Heirs> {
         let mut all = Heirs::new();
         for version in self.releases.clone() {
             let (effects, mut filled) = (self.app.effects(version)?, Heirs::new());
@@ -191,10 +194,6 @@ impl Tracer<'_> {
             let holders = Vec::from_iter(holders.map(|(place, it)| (*place, Some(*it))));
             for (holder, held) in [(from, None)].into_iter().chain(holders) {
                 let copies = self.copies(version, &effects, holder)?;
-                // It is moving to a new place, so what earlier releases set from it in old ones were repairs.
-                if holder == from && copies.keys().any(|it| !has(&client.schema, *it)) {
-                    all.retain(|it, _| !(has(&client.schema, *it) && has(self.newest, *it)));
-                }
                 for (copy, is_known) in copies.into_iter().filter(|it| it.0 != from) {
                     let heir = Heir {
                         is_sure: is_known && held.is_none_or(|it| it.is_sure),
