@@ -59,6 +59,7 @@ impl Engine {
             let mut draft = host.draft.borrow_mut();
             (draft.header.is_examined, draft.header.has_no_orphans) = (false, false);
             draft.header.has_checked_entries &= !is_inherited;
+            draft.header.searches_checked_at = Default::default();
             draft.header.fingerprint = fingerprint;
             draft.commit();
             Ok(draft.delta()?)

@@ -45,6 +45,11 @@ pub struct Header {
     pub kept_roots: Roots,
     /// It was found to have no children that 0.3.1 or earlier left behind in a dropped table or column.
     pub has_no_orphans: bool,
+    /// The version that it had when it was last checked for [stale entries](crate::stale_entries).
+    /// 0.4.1 reads past these three, and may zero them.
+    pub searches_checked_at: Version,
+    pub has_stale_entries: bool,
+    pub is_search_check_final: bool,
 }
 
 impl Header {

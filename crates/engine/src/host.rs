@@ -28,6 +28,7 @@ pub struct Host<'a> {
     pub db: DbId,
     /// Where a commit will go.
     pub next: Position,
+    pub cluster_version: tidewater_model::updates::ClusterVersion,
     now: Timestamp,
     seed: u128,
     random: RefCell<Option<blake3::OutputReader>>,
@@ -66,6 +67,7 @@ impl<'a> Host<'a> {
             overflow: OnceCell::new(),
             db: context.db,
             next: context.next,
+            cluster_version: context.cluster_version,
             now: context.now,
             seed: context.seed,
             random: RefCell::default(),

@@ -42,6 +42,7 @@ mod shape;
 mod shortcut;
 mod side;
 mod sqlite;
+mod stale_entries;
 mod syntax;
 mod trail;
 mod unreported;

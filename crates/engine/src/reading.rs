@@ -109,7 +109,9 @@ fn script_reads(script: &str, may_begin: bool) -> bool {
             "PRAGMA" => {
                 let pragma = words.concat().to_ascii_lowercase();
                 let is_stored = STORED_PRAGMAS.iter().any(|name| pragma.contains(name));
-                !(is_stored && (has("=") || has("(")) || pragma.contains("incremental_vacuum"))
+                let writes = ["incremental_vacuum", crate::stale_entries::TRUST];
+                !(is_stored && (has("=") || has("("))
+                    || writes.iter().any(|it| pragma.contains(it)))
             }
             _ => false,
         }

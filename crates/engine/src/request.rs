@@ -48,9 +48,14 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
             claim_write_lock(&rules)?;
         }
         let settings = Settings::from_session(&request.session.pragmas, is_load(request));
+        let suspect_since = lens.as_ref().map_or(Version(0), |lens| lens.suspect_since());
         let connection = Work::LoadingSchema(host.db)
             .run(|| borrow_connection(shared, host, request, (app, lens), settings))??;
-        let is_due = || examination::is_due(&host.draft.borrow().header, app, &connection.shape);
+        let is_due = || {
+            let header = &host.draft.borrow().header;
+            examination::is_due(header, app, &connection.shape)
+                || crate::stale_entries::is_check_due(header, suspect_since, host.cluster_version)
+        };
         if may_examine && !settings.loading && is_due() {
             give_back(shared, host, connection);
             return Err(Stop::NeedsExamination);

@@ -3,7 +3,7 @@
 use crate::effects::Effects;
 use crate::flaws::Flaws;
 use crate::following::has_other_formulas;
-use crate::keys::ForeignKey;
+use crate::keys::{ForeignKey, SuspectIndex};
 use crate::lens::{LastTriggers, Lens};
 use crate::plan::{KEYED, Plan};
 use crate::series::Series;
@@ -27,6 +27,7 @@ const CACHED_LENSES: usize = 256;
 
 /// By the version of the database, then of the client.
 type Lenses = BTreeMap<(Version, Version), Arc<Lens>>;
+type Suspects = BTreeMap<Version, Arc<[SuspectIndex]>>;
 type LastKeys = BTreeMap<Version, Arc<[ForeignKey]>>;
 
 /// Cheap to clone. A clone doesn't see versions that are added later.
@@ -51,6 +52,8 @@ struct Versions {
     effects: Mutex<BTreeMap<Version, Arc<Effects>>>,
     /// The foreign keys that each version is the last to have.
     last_keys: Mutex<LastKeys>,
+    /// The indexes that each version drops a keeping trigger of.
+    suspects: Mutex<Suspects>,
     /// The triggers that each version drops along with a table or column.
     last_triggers: Mutex<LastTriggers>,
     /// The answers of [`App::up_to`] and [`App::held_at`].
@@ -83,6 +86,7 @@ impl Clone for Versions {
             lenses: Mutex::new(self.lenses.lock().clone()),
             flaws: self.flaws.clone(),
             last_keys: Mutex::new(self.last_keys.lock().clone()),
+            suspects: Mutex::new(self.suspects.lock().clone()),
             last_triggers: Mutex::new(self.last_triggers.lock().clone()),
             shortened: Mutex::new(self.shortened.lock().clone()),
             later_terms: self.later_terms,
@@ -115,6 +119,8 @@ impl Versions {
         self.lenses.get_mut().retain(|(_, client), _| *client >= next.oldest_live);
         self.last_keys.get_mut().retain(|version, _| *version >= next.oldest_live);
         self.last_triggers.get_mut().retain(|version, _| *version > next.oldest_live);
+        let is_withdrawn = |version| self.withdrawn.iter().any(|run| run.start == version);
+        self.suspects.get_mut().retain(|it, _| *it > next.oldest_live || is_withdrawn(*it));
         self.series.add(next, decoded);
     }
 
@@ -394,6 +400,10 @@ impl App {
 
     pub(crate) fn known_last_keys(&self) -> MutexGuard<'_, LastKeys> {
         self.0.last_keys.lock()
+    }
+
+    pub(crate) fn known_suspects(&self) -> MutexGuard<'_, Suspects> {
+        self.0.suspects.lock()
     }
 
     pub(crate) fn known_last_triggers(&self) -> MutexGuard<'_, LastTriggers> {

@@ -47,7 +47,7 @@ pub use aside::PutAside;
 pub use counter_names::counter_names;
 pub use describe::{COUNTERS, OwnSchema, from_sqlite, making_counters, sequence_table, to_sqlite};
 pub use effects::{Access, Effects, Flow, GivenRowids, Lineage, Tables, Touch, rehearse};
-pub use keys::{DroppedKey, Fate, Fates, LooseKey};
+pub use keys::{DroppedKey, Fate, Fates, KEEPS_INDEXES_UP, LooseKey, SuspectIndexes};
 pub use later_releases::LaterReleases;
 pub use lens::{Captured, CapturedColumn, Lens};
 pub use moves::Move;

@@ -255,6 +255,7 @@ impl Runner<'_, '_> {
                 }
                 (key.settings, self.session.pragmas) = (settings, settings.to_session());
             }
+            Handling::TrustIndexes => self.trust_suspect_indexes()?,
             Handling::DeferForeignKeys(on) => {
                 *tainted = true;
                 handle.pragma_update(None, "defer_foreign_keys", on)?;

@@ -50,9 +50,10 @@ impl Runner<'_, '_> {
 
         let guard = &self.host.guard;
         _ = (guard.take_pragma(), guard.take_remnants_read(), guard.take_searched());
-        guard.take_marks_changed();
+        _ = (guard.take_marks_changed(), guard.take_suspect_uses());
         let prepared = guard.watching(kind, || Prepared::new(&self.connection.handle, &sql));
         let (is_reported, searched) = (guard.take_remnants_read(), guard.take_searched());
+        let suspect = guard.take_suspect_uses().searched().filter(|_| !is_exact);
         let pragma = guard.take_pragma().filter(|_| kind == Kind::Pragma);
         let prepared = prepared.map_err(|()| self.explain(self.connection.handle.last_error()));
         self.host.meter.carry_on(0)?;
@@ -72,7 +73,9 @@ impl Runner<'_, '_> {
         }
         let (kind, writes) = match (kind, pragma) {
             (_, Some(Handling::Store)) => (Kind::Ddl, true),
-            (_, Some(handling)) => (kind, handling == Handling::Write),
+            (_, Some(handling)) => {
+                (kind, matches!(handling, Handling::Write | Handling::TrustIndexes))
+            }
             (Kind::Explain | Kind::Begin { .. }, _) => (kind, false),
             _ => (kind, !prepared.is_read_only()),
         };
@@ -83,10 +86,11 @@ impl Runner<'_, '_> {
         let reads_remnants = matches!(kind, Kind::Rows | Kind::Ddl)
             && !remnants.is_empty()
             && self.parsing(&sql, || remnants.are_open_to(&sql, writes, is_reported))?;
-        let index_use = match self.shape().may_have_lost_words && kind != Kind::Explain {
+        let mut index_use = match self.shape().may_have_lost_words && kind != Kind::Explain {
             true => self.index_use(&sql, inserts, searched),
             false => IndexUse::default(),
         };
+        index_use.suspect = suspect.filter(|_| kind != Kind::Explain);
         // A retyped column is stored with no type, but clients decode by the one that they declared.
         let columns = prepared.columns(|table, name| {
             let column =

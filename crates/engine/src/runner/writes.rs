@@ -307,6 +307,7 @@ impl Runner<'_, '_> {
         // They may be from the past, where nothing is repaired.
         if self.connection.key.settings.loading && draft.is_written() {
             draft.header.has_no_orphans = false;
+            draft.header.searches_checked_at = Default::default();
             draft.header.is_examined &=
                 !self.shape().may_have_lost_words && !self.rules.may_have_heirs;
         }
