@@ -107,7 +107,8 @@ left alone, and the search is gone, so a trigger that corrects the converted col
 | Overwrite SQLite's own registers from a function | An `INSERT … SELECT` loads a constant default once, so the next row would be stored with the last one's value |
 | Go back to two firings | That was the first bug |
 
-A `BEFORE INSERT` trigger that names the converted column can't be given its value. Its table keeps SQLite's behaviour, so that all of its triggers have one account of the write.
+A `BEFORE INSERT` trigger that names the converted column can't be given its value. Its table keeps SQLite's behaviour, so that all of its triggers have one account of the write. So does one
+where the converting trigger's own `UPDATE OF` doesn't say which updates convert. We had taken those columns from the names in its body, where a lookup's `techs.name` passed for `jobs.name`.
 
 **That triggers in both directions keep two tables in step.** See [the withdrawal's entry](bugs/withdrawal-gives-children-to-other-rows.md).
 

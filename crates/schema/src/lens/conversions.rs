@@ -157,7 +157,7 @@ impl Table<'_> {
         let mut changes = Vec::from_iter(renamed);
         for trigger in others.into_iter().filter(|it| uses_outputs(it)) {
             changes.push(match trigger.is_after {
-                true => trigger.edited(None, |edits| self.extend_list(trigger, &converting, edits)),
+                true => self.with_longer_list(trigger, &converting)?,
                 false => trigger.edited(Some(STEPWISE_TRIGGER), |_| {}),
             });
         }
@@ -207,26 +207,29 @@ impl Table<'_> {
                 || !key.is_empty() && key.iter().all(|it| pins(&self.name_of(*it))))
     }
 
-    /// Has a trigger on updates of a converted column fire for updates of what that is computed from.
-    fn extend_list(
+    /// Has a trigger on updates of a converted column fire for the updates that set off its conversion.
+    /// `None` if other updates set that off too, so that no list of columns stands for it.
+    fn with_longer_list(
         &self,
         trigger: &Trigger,
         converting: &[(&Conversion, &Trigger)],
-        edits: &mut Edits,
-    ) {
-        let Some(list) = trigger.list.clone() else { return };
-        let listed = self.columns_in(&trigger.tokens, list.clone());
+    ) -> Option<(usize, Entry)> {
+        let list_of = |it: &Trigger| Some(self.columns_in(&it.tokens, it.list.clone()?));
+        let listed = list_of(trigger).unwrap_or_default();
         let mut all = listed.clone();
         for _ in converting {
-            for (it, _) in converting.iter().filter(|it| it.1.write == Write::Update) {
-                if !it.outputs.is_disjoint(&all) {
-                    all.extend(&it.inputs);
+            for (conversion, own) in converting.iter().filter(|it| it.1.write == Write::Update) {
+                if !conversion.outputs.is_disjoint(&all) {
+                    let firing = &list_of(own)? - &conversion.outputs;
+                    all.extend(firing.is_subset(&conversion.inputs).then_some(firing)?);
                 }
             }
         }
-        if all != listed {
-            let added = commas(all.difference(&listed).map(|it| quote(&self.name_of(*it))));
-            edits.surround(list, "", format!(", {added} "));
-        }
+        let added = commas(all.difference(&listed).map(|it| quote(&self.name_of(*it))));
+        Some(trigger.edited(None, |edits| {
+            if let Some(list) = trigger.list.clone().filter(|_| all != listed) {
+                edits.surround(list, "", format!(", {added} "));
+            }
+        }))
     }
 }

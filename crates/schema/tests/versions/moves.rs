@@ -742,6 +742,15 @@ fn only_one_statement_that_sets_one_column_alike_has_no_changes_that_may_balance
     for (sql, may) in [
         ("UPDATE jobs SET price = price / 100", false),
         ("UPDATE jobs SET price = price - 10, site = site + 10", true),
+        ("ALTER TABLE jobs ADD n; UPDATE jobs SET n = price; DELETE FROM leads", false),
+        (&rebuild("title, price INT CHECK (price), site", "title, price, site"), false),
+        (&rebuild("title, price INT, site", "title, price - 10, site + 10"), true),
+        (
+            "ALTER TABLE jobs ADD n;
+             CREATE TRIGGER t AFTER UPDATE OF n ON jobs BEGIN UPDATE leads SET title = new.n; END;
+             UPDATE jobs SET n = 1",
+            true,
+        ),
     ] {
         let mut fleet = Fleet::new(JOBS);
         fleet.publish(sql);

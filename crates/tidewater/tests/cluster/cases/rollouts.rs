@@ -62,6 +62,7 @@ cases! {
     wrong_view_across_databases_computes_a_stored_column_again,
     wrong_withdrawal_gives_children_to_the_old_tables_rows,
     wrong_withdrawal_mixes_up_parents_if_a_trigger_passes_on_only_some_inserts,
+    wrong_withdrawal_mixes_up_parents_if_the_copy_has_its_own_ids,
     wrong_withdrawal_mixes_up_parents_if_the_release_pruned_a_whole_copy,
     wrong_withdrawal_mixes_up_parents_if_the_release_tidied_the_copy,
     wrong_withdrawal_mixes_up_parents_if_triggers_keep_up_a_partial_copy,

@@ -132,6 +132,7 @@ cases! {
     wrong_trigger_writes_through_the_writers_old_view,
     wrong_triggers_fire_twice_if_another_tables_trigger_deletes_from_a_converted_table,
     wrong_update_gives_every_row_the_same_random_token,
+    wrong_update_of_trigger_fires_for_a_namesake_in_a_conversions_lookup,
     wrong_version_is_shown_another_versions_indexes_and_names,
     wrong_view_of_sqlite_sequence_lists_other_versions_names,
     wrong_views_trigger_gets_a_retyped_value_unconverted,
