@@ -11,7 +11,9 @@ from rollouts_kit import Shop
 
 TABLE = "CREATE TABLE {}(id INTEGER PRIMARY KEY, balance INTEGER);"
 TRANSFER = "UPDATE {0} SET balance = balance - 10 WHERE id = 1; UPDATE {0} SET balance = balance + 10 WHERE id = 2;"
-RELEASE = "CREATE TABLE todo(n); CREATE TRIGGER t AFTER INSERT ON todo BEGIN " + TRANSFER.format("accounts")
+RELEASE = "CREATE TABLE todo(n); CREATE TRIGGER t AFTER INSERT ON todo BEGIN " + TRANSFER.format(
+    "accounts"
+)
 RELEASE += " END; INSERT INTO todo VALUES (1); DROP TABLE todo;"
 with cluster("--lakes", 1) as c:
     shop = Shop(c, TABLE.format("accounts"), "acme")
@@ -24,4 +26,6 @@ with cluster("--lakes", 1) as c:
     except Failure as failure:
         finish("partly" in failure.message, f"refused with {str(failure)[:200]}")
     rows = c.rows("acme", "SELECT balance FROM accounts")
-finish(sum(it[0] for it in rows) == 101, f"with no doubt, accounts that had 101 in all now have {rows}")
+finish(
+    sum(it[0] for it in rows) == 101, f"with no doubt, accounts that had 101 in all now have {rows}"
+)

@@ -24,4 +24,6 @@ with cluster("--lakes", 1) as c:
     except Failure as failure:
         finish("partly" in failure.message, f"refused with {str(failure)[:200]}")
     rows = c.rows("acme", "SELECT balance FROM accounts")
-finish(sum(it[0] for it in rows) == 101, f"with no doubt, accounts that had 101 in all now have {rows}")
+finish(
+    sum(it[0] for it in rows) == 101, f"with no doubt, accounts that had 101 in all now have {rows}"
+)

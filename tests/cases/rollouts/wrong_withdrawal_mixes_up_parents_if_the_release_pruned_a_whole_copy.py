@@ -9,7 +9,9 @@ IS_CONTROL = "--control" in sys.argv
 SCHEMA = """CREATE TABLE sites(id INTEGER PRIMARY KEY, name, active DEFAULT 1);
 CREATE TABLE jobs(id INTEGER PRIMARY KEY, site INTEGER REFERENCES sites);"""
 RELEASE = "CREATE TABLE places(id INTEGER PRIMARY KEY, name, active DEFAULT 1);"
-RELEASE += "INSERT INTO places SELECT id, name, active FROM sites" + (" WHERE active;" if IS_CONTROL else "; DELETE FROM places WHERE NOT active;")
+RELEASE += "INSERT INTO places SELECT id, name, active FROM sites" + (
+    " WHERE active;" if IS_CONTROL else "; DELETE FROM places WHERE NOT active;"
+)
 for a, b in ("sites", "places"), ("places", "sites"):
     RELEASE += f"""CREATE TRIGGER {a}_i AFTER INSERT ON {a} WHEN new.id NOT IN (SELECT id FROM {b})
     BEGIN INSERT INTO {b} VALUES (new.id, new.name, new.active); END;

@@ -15,6 +15,9 @@ with cluster("--lakes", 1) as c:
     c.publish("app", 1, TABLES)
     c.create("acme", "app")
     c.publish("app", 2, COPY + TRIGGERS + TOTAL)
-    c.rows(f"acme/schema/{2 if '--control' in sys.argv else 1}", "INSERT INTO quotes(id, price) VALUES (1, 7)")
+    c.rows(
+        f"acme/schema/{2 if '--control' in sys.argv else 1}",
+        "INSERT INTO quotes(id, price) VALUES (1, 7)",
+    )
     [[kept, true]] = c.rows("acme", "SELECT what, (SELECT sum(cents) FROM quotes) FROM log")
 finish(kept == true, f"the total is {kept}, and the rows add up to {true}")

@@ -28,7 +28,13 @@ REFILL = [
 APPS = {
     "own": ("fts5(body)", ADD, DELETE, "SELECT id FROM found", PRUNE),
     "external": ("fts5(body, content=notes, content_rowid=id)", ADD, COMMAND, MATCH, REBUILD),
-    "contentless": ("fts5(body, content='')", ADD, COMMAND, "SELECT 1 FROM search('valve')", REFILL),
+    "contentless": (
+        "fts5(body, content='')",
+        ADD,
+        COMMAND,
+        "SELECT 1 FROM search('valve')",
+        REFILL,
+    ),
     "fts4": ("fts4(body)", ADD, DELETE, MATCH, PRUNE),
     "rtree": (
         "rtree(id, low, high)",

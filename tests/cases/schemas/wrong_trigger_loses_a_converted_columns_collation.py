@@ -26,7 +26,10 @@ with cluster("--lakes", 1) as c:
     c.rows("acme", "INSERT INTO users VALUES (1, 'ann@example.com')")
     c.publish("app", 2, EXPAND)
     try:
-        c.rows(f"acme/schema/{2 if '--control' in sys.argv else 1}", "UPDATE users SET mail = 'Eve@example.com'")
+        c.rows(
+            f"acme/schema/{2 if '--control' in sys.argv else 1}",
+            "UPDATE users SET mail = 'Eve@example.com'",
+        )
     except Failure as failure:
         finish("banned" in failure.message, f"it was refused with {failure}")
     rows = c.rows("acme", "SELECT email FROM users")

@@ -753,7 +753,7 @@ fn only_one_statement_that_sets_one_column_alike_has_no_changes_that_may_balance
         ),
     ] {
         let mut fleet = Fleet::new(JOBS);
-        fleet.publish(sql);
+        fleet.try_publish(sql, Some(2)).unwrap();
         assert_eq!(fleet.app.may_balance_changes(fleet.app.newest(), &|_| true).unwrap(), may);
     }
 }
