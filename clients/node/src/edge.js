@@ -3,7 +3,7 @@
 import { dialDirect, dialHttp } from "./dial.js";
 import { Direct } from "./direct.js";
 import { Http2 } from "./http2.js";
-import { notApplied } from "./message.js";
+import { isOverloaded, notApplied } from "./message.js";
 
 /** @import { Http1 } from "./http1.js" */
 /** @import { Message, Patience } from "./message.js" */
@@ -81,7 +81,7 @@ export class Edge {
     const [connection, start] = [this.#connection, performance.now()];
     const isRenamed = this.isOneNode && connection instanceof Http2;
     const reply = await connection.send(isRenamed ? withTokenRenamed(message) : message, patience);
-    const hasFailed = reply.status > 500 && !message.signal?.aborted;
+    const hasFailed = reply.status > 500 && !isOverloaded(reply) && !message.signal?.aborted;
     if (connection === this.#connection) this.#isTiedToFailure = hasFailed;
     if (hasFailed) {
       const now = performance.now();

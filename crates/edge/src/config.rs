@@ -1,5 +1,6 @@
 //! The sizes and times that an edge works to. A simulation shrinks them to reach rare paths.
 
+use crate::OverloadLimits;
 use std::time::Duration;
 use tidewater_model::{NodeId, limits};
 
@@ -19,6 +20,7 @@ pub struct Config {
     /// How many calls begin in one burst. Raft's messages and the sockets are served between bursts, and
     /// a write needs about ten, so this sets how long a light database waits on a full edge.
     pub burst_calls: usize,
+    pub overload: OverloadLimits,
     /// Writes are refused while less than this is free, so that a checkpoint still fits.
     pub disk_reserve_bytes: u64,
     /// A checkpoint starts once this much has been applied since the last one.
@@ -61,6 +63,7 @@ impl Config {
             page_cache_bytes: 1 << 30,
             idempotency_key_life: limits::IDEMPOTENCY_KEY_LIFE,
             burst_calls: 48,
+            overload: OverloadLimits::default(),
             disk_reserve_bytes: 512 << 20,
             checkpoint_bytes: 256 << 20,
             most_unwritten_bytes: 448 << 20,

@@ -69,6 +69,10 @@ impl Group {
         self.leader.as_deref()
     }
 
+    pub fn leader_mut(&mut self) -> Option<&mut Leader> {
+        self.leader.as_deref_mut()
+    }
+
     pub fn is_leading(&self) -> bool {
         self.leader.is_some()
     }

@@ -127,6 +127,11 @@ pub fn of_statements(
     Ok(exchange.start(commands, &expansion, None))
 }
 
+/// Whether it goes on with a stream. Little is read of a body whose baton is null.
+pub fn has_baton(json: &[u8]) -> bool {
+    salvage(json).is_some()
+}
+
 /// For a request that was refused before it could be read, if it names a transaction. `json` is as
 /// much of its body as there is. If that doesn't show how many results are due, the reply has one,
 /// but only if the client `takes_any_count`.

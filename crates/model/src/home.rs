@@ -218,6 +218,18 @@ pub fn absent() -> Error {
     crate::Code::NotFound.error("the database does not exist")
 }
 
+const OVERLOADED: &str =
+    "this database's home is overloaded, and did not run this request: try again shortly";
+
+/// A leader's answer to a call that has passed its deadline in the queue. Its key was not looked up.
+pub fn overloaded() -> Error {
+    crate::Code::Unavailable.error(OVERLOADED)
+}
+
+pub fn is_overloaded(error: &Error) -> bool {
+    error.message == OVERLOADED
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NewDatabase {
     pub db: DbId,

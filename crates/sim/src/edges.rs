@@ -27,6 +27,7 @@ pub struct Running {
     core: Core,
     callers: BTreeMap<CallId, Caller<Reply>>,
     wake_at: Option<Duration>,
+    busy_until: Duration,
     /// When the log's thread and the files' thread are next free.
     free_at: [Duration; 2],
     /// In order, the jobs that wait for a disk that hangs.
@@ -59,6 +60,7 @@ impl World {
                     core,
                     callers,
                     wake_at: None,
+                    busy_until: self.now,
                     free_at,
                     hung,
                     hung_reads: Vec::new(),
@@ -126,7 +128,13 @@ impl World {
     }
 
     fn take_outputs(&mut self, node: NodeId) {
+        let (now, takes) = (self.now, self.plan.burst_time * self.is_stormy.into());
         let Some(running) = self.running(node) else { return };
+        if let Some(free_at) = Some(running.busy_until).filter(|it| *it > now) {
+            return self.wake_edge(node, free_at);
+        } else if !running.callers.is_empty() {
+            running.busy_until = now + takes;
+        }
         let (outputs, deadline) = (running.core.take_outputs(), running.core.deadline());
         self.wake_edge(node, deadline.max(self.now + Duration::from_micros(50)));
         self.carry_out_for_edge(node, outputs);

@@ -1,6 +1,8 @@
 //! A quick set of seeds, and for each promise the planted bugs that the simulation catches.
 
-use tidewater_sim::{Coverage, FIRST_RESIDENCY_SEED, FIRST_ROLLOUT_SEED, replay_command, run};
+use tidewater_sim::{
+    Coverage, FIRST_FLOOD_SEED, FIRST_RESIDENCY_SEED, FIRST_ROLLOUT_SEED, replay_command, run,
+};
 
 const QUICK_SEEDS: u64 = 200;
 
@@ -40,6 +42,14 @@ fn the_real_placement_keeps_residency_under_faults() {
     for path in ["a copy moved in", "a member replaced inside", "a move refused", "disks searched"]
     {
         assert!(reached.contains_key(&*format!("residency: {path}")), "no seed reached \"{path}\"");
+    }
+}
+
+#[test]
+fn the_promises_hold_under_an_overload() {
+    let reached = run_all(FIRST_FLOOD_SEED..FIRST_FLOOD_SEED + 20);
+    for path in ["overload: a keyed write was shed", "request: interactive transaction committed"] {
+        assert!(reached.contains_key(path), "no seed reached \"{path}\"");
     }
 }
 
@@ -137,6 +147,12 @@ mod planted {
             let first = super::FIRST_ROLLOUT_SEED;
             is_caught_among(first..first + 1000, bug, &["stages"]);
         }
+    }
+
+    #[test]
+    fn no_open_transaction_is_shed() {
+        let first = super::FIRST_FLOOD_SEED;
+        is_caught_among(first..first + 100, "shed-a-transaction", &["overload"]);
     }
 
     #[test]

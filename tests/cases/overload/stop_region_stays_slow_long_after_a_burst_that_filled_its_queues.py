@@ -3,7 +3,7 @@
 Each edge has half a core, and the region is offered 85% of what it can serve. For 8 s it gets six times
 that. No edge stands aside, and the region goes on serving all that it can.
 
-Cause: requests wait in order of arrival for up to 10 s, so that backlog drains only by the 15% to spare.
+Cause: requests waited in order of arrival for up to 10 s, so that backlog drained only by the 15% to spare.
 
 With --control, there is no burst.
 """

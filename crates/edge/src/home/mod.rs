@@ -67,7 +67,7 @@ pub struct Leader {
     pub locks: Locks,
     parked: Parked,
     cold: cold::ColdRequests,
-    quota: Quota,
+    pub quota: Quota,
     deferred: Deferred,
     turns: Turns<log::Then<turns::Given>>,
     pub shipper: Shipper,

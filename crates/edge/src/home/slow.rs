@@ -38,7 +38,7 @@ impl Home<'_> {
         let (db, id) = (call.db(), call.id);
         let (setting, place) = (self.setting(db), self.next_place(db, false));
         let holds_lock = transaction.as_ref().is_some_and(|(it, _)| !it.is_read_only());
-        let kind = if holds_lock { JobKind::Any } else { JobKind::Slow };
+        let kind = if holds_lock || self.is_catalog() { JobKind::Any } else { JobKind::Slow };
         let age = match &transaction {
             Some((it, _)) if it.is_large() => Duration::ZERO,
             Some((_, began)) => self.env.since(*began),
@@ -96,7 +96,7 @@ impl Home<'_> {
         if !self.lock(db).has_room_for_slow_read(&call) {
             return self.enqueue_read(call);
         }
-        if self.env.slow_requests >= SLOW_REQUESTS {
+        if self.env.slow_requests >= SLOW_REQUESTS && !self.is_catalog() {
             return self.shed(call.id);
         }
         let view = match self.view(db) {

@@ -173,6 +173,7 @@ impl Home<'_> {
         self.env.raft.uncommitted_bytes(self.replica.id) > UNCOMMITTED_BYTES
             || self.leader.staging.count() > STAGED_ITEMS
             || self.env.are_checkpoints_behind()
+                && !self.is_catalog()
                 && self.env.applied_bytes > self.env.config.most_unwritten_bytes + (128 << 20)
     }
 

@@ -458,6 +458,14 @@ impl Fleet {
         self.send_to(leader, group, call)
     }
 
+    /// As [`Fleet::send`], but through the leader's queue.
+    pub fn queue(&mut self, group: GroupId, call: GroupCall) -> CallId {
+        self.calls += 1;
+        let (id, leader) = (CallId(self.calls), self.leader(group));
+        self.core(leader).queue_call(id, leader, group, call);
+        id
+    }
+
     pub fn send_sql(&mut self, group: GroupId, db: DbId, request: SqlRequest) -> CallId {
         self.send(group, GroupCall::Sql { db, request, witness: None })
     }

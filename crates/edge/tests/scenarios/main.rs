@@ -19,6 +19,7 @@ mod memory;
 mod moves;
 #[path = "../../../tidewater/tests/cluster/open_bug.rs"]
 mod open_bug;
+mod overload;
 mod packs;
 mod planted;
 mod previews;

@@ -1,16 +1,19 @@
 //! Bounds the work that a node has taken on. Whatever is refused here has not run.
 //!
-//! The limits are for requests that wait: for an election, a lock or a far region. A node that is
-//! only short of CPU refuses nothing, because a refusal costs it nearly as much as an answer. It
-//! reads its connections more slowly, and holds back the requests of a database that floods it.
+//! The limits are for requests that wait: for an election, a lock or a far region. A node that is short
+//! of CPU leaves it to the homes to choose what runs, and refuses only what they [would](counts).
 
-mod holding;
+mod counts;
 
-use parking_lot::Mutex;
+pub use counts::Fate;
+
+use counts::Counts;
 use std::borrow::Cow;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
+use tidewater_model::home::overloaded;
 pub use tidewater_model::memory::NO_DATABASE;
 use tidewater_model::memory::{Claim, MEMORY};
 use tidewater_model::sql::{Command, SqlRequest};
@@ -25,8 +28,6 @@ const FEW_REQUESTS: u32 = 16;
 const REQUESTS_PER_DATABASE: u32 = 4096;
 /// Databases are counted by the hash of their name, in this many lists that have a lock each.
 const COUNTER_LISTS: usize = 1024;
-/// How many databases can be held to their places at once.
-const CROWDED_DATABASES: usize = 1024;
 /// Management calls and queries have places of their own, so that operators get through.
 const CALLS: usize = 2048;
 
@@ -39,39 +40,13 @@ const BYTES_A_STATEMENT: usize = 768;
 /// A request with fewer statements is covered well enough by what its body counts.
 const MANY_STATEMENTS: usize = 100;
 
-/// For each database that has any, how many of its requests are here.
-#[derive(Default)]
-struct Counts(Mutex<Vec<(u64, u32)>>);
-
-impl Counts {
-    /// Returns how many were here before.
-    fn add(&self, database: u64) -> u32 {
-        let mut counts = self.0.lock();
-        let Some((_, count)) = counts.iter_mut().find(|(it, _)| *it == database) else {
-            counts.push((database, 1));
-            return 0;
-        };
-        std::mem::replace(count, *count + 1)
-    }
-
-    fn remove(&self, database: u64) {
-        self.0.lock().retain_mut(|(it, count)| {
-            *count -= u32::from(*it == database);
-            *count > 0
-        });
-    }
-}
-
 pub struct Admission {
     /// The SQL requests that this node has taken from clients and not yet answered.
     in_flight: AtomicUsize,
     by_database: Box<[Counts]>,
     hasher: RandomState,
     calls: Semaphore,
-    /// The places of the databases that have had many requests in flight, by their names' hashes.
-    crowded: quick_cache::sync::Cache<u64, Arc<Semaphore>>,
-    held: AtomicUsize,
-    held_total: metrics::Counter,
+    shed_total: metrics::Counter,
 }
 
 impl Admission {
@@ -81,9 +56,7 @@ impl Admission {
             by_database: (0..COUNTER_LISTS).map(|_| Counts::default()).collect(),
             hasher: RandomState::new(),
             calls: Semaphore::new(CALLS),
-            crowded: quick_cache::sync::Cache::new(CROWDED_DATABASES),
-            held: AtomicUsize::new(0),
-            held_total: metrics::counter!("tidewater_requests_held_total"),
+            shed_total: metrics::counter!("tidewater_requests_shed_total"),
         })
     }
 }
@@ -93,14 +66,25 @@ pub struct Admitted {
     admission: Arc<Admission>,
     /// The hash of its name.
     database: u64,
-    /// How many of the database's requests were here when this one came.
-    ahead: u32,
+    is_surplus: bool,
+    pub fate: Fate,
+}
+
+impl Admitted {
+    /// Refuses a request that its overloaded home would have no time for, unless it `must_go_on`.
+    pub fn check_window(&self, must_go_on: impl FnOnce() -> bool) -> Result<()> {
+        if !self.is_surplus || must_go_on() {
+            return Ok(());
+        }
+        self.admission.shed_total.increment(1);
+        Err(overloaded())
+    }
 }
 
 impl Drop for Admitted {
     fn drop(&mut self) {
         self.admission.in_flight.fetch_sub(1, Relaxed);
-        self.admission.counts_with(self.database).remove(self.database);
+        self.admission.counts_with(self.database).remove(self.database, self.fate, Instant::now);
     }
 }
 
@@ -140,8 +124,9 @@ impl Admission {
     pub fn admit(self: &Arc<Self>, database: &str) -> Result<Admitted> {
         MEMORY.admit(database).inspect_err(count_shed)?;
         let database = self.hasher.hash_one(database);
-        let ahead = self.counts_with(database).add(database);
-        let admitted = Admitted { admission: self.clone(), database, ahead };
+        let (ahead, is_surplus) = self.counts_with(database).add(database, Instant::now);
+        let admitted =
+            Admitted { admission: self.clone(), database, is_surplus, fate: Fate::Other };
         let most = if ahead < FEW_REQUESTS { MOST_REQUESTS } else { REQUESTS };
         if self.in_flight.fetch_add(1, Relaxed) >= most {
             return Err(busy("this node is overloaded"));

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Instant;
 use tidewater_auth::Recalled;
 use tidewater_catalog::{Timeouts, TriedReply};
-use tidewater_model::home::GroupReply;
+use tidewater_model::home::{GroupReply, Refusal, is_overloaded};
 use tidewater_model::sql::{SqlReply, rows_in};
 use tidewater_model::{Code, Error, Result};
 use tidewater_net::{CallError, LARGE_REPLY_BYTES};
@@ -157,6 +157,11 @@ impl Calls {
             (Outcome::Answered(Ok(reply)), Some(caller)) if !waiting.is_called_off => {
                 let _runtime = self.runtime.enter();
                 return Some((caller, trying.finish(&self.door.databases, reply)));
+            }
+            (Outcome::Answered(Err(Refusal::Failed(error))), caller) if is_overloaded(&error) => {
+                let _runtime = self.runtime.enter();
+                let reply = trying.fail(&self.door.databases, error);
+                return Some((caller?, reply));
             }
             _ if waiting.is_called_off => {
                 trying.note_time(&self.door.databases);

@@ -124,12 +124,9 @@ impl Route {
         if may_only_read {
             rights.access = Access::ReadOnly;
         }
-        let admitted = self.databases.admission.admit(&self.target.name)?;
-        let mut reply = self
-            .databases
-            .run(&admitted, &self.target, &rights, self.forward, request, None)
-            .await?
-            .reply;
+        let _admitted = self.databases.admission.admit(&self.target.name)?;
+        let mut reply =
+            self.databases.run(&self.target, &rights, self.forward, request, None).await?.reply;
         if may_only_read {
             resending::explain_refusals(&mut reply.results);
         }
