@@ -310,7 +310,7 @@ impl Options {
         );
         let floods = matches!(self.scenario, Some(Scenario::HotWorkspace | Scenario::Overload));
         ensure!(
-            !floods || self.traffic() == Traffic::Plain,
+            self.scenario != Some(Scenario::HotWorkspace) || self.traffic() == Traffic::Plain,
             "this scenario sends only plain traffic"
         );
         let is_scripted = !floods && self.scenario.is_some_and(|it| it != Scenario::Watch);

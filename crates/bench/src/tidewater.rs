@@ -3,6 +3,7 @@
 pub mod evacuation;
 mod failures;
 mod home_audit;
+mod hot_workspace;
 pub mod lake_audit;
 mod machines;
 mod overload;

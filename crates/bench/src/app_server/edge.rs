@@ -106,7 +106,7 @@ impl Edge {
         };
         watch.waiting.update(|count| count - 1);
         let reply = reply.transpose().ok_or_else(closed)?;
-        if !reply.as_ref().is_ok_and(|reply| reply.status <= 500) {
+        if !reply.as_ref().is_ok_and(|reply| reply.status <= 500 || reply.is_overloaded()) {
             self.shunned_until
                 .set(Some(Instant::now() + start.elapsed().clamp(SHUNS[0], SHUNS[1])));
         }

@@ -35,6 +35,7 @@ pub const RETRY_FOR: Duration = Duration::from_secs(30);
 const NOT_APPLIED: [u16; 4] = [421, 425, 429, 503];
 const UNKNOWN: [u16; 2] = [502, 504];
 const FIRST_SILENCE: Duration = Duration::from_millis(1500);
+const STEPS_FOR_AN_OVERLOAD: u32 = 4;
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
 /// For each database, 0 or the place of its leader among the edges, counted from 1. It outlasts a
@@ -82,7 +83,10 @@ impl AppServer {
             if !(is_unknown || is_refused) {
                 self.retries.note_answer(tries > 0);
             }
-            if !(is_unknown || is_refused) || !self.wait_to_repeat(tries, deadline).await {
+            let is_overloaded = outcome.as_ref().is_ok_and(Reply::is_overloaded);
+            failed.take_if(|_| is_overloaded);
+            let step = if is_overloaded { tries + STEPS_FOR_AN_OVERLOAD } else { tries };
+            if !(is_unknown || is_refused) || !self.wait_to_repeat(step, deadline).await {
                 // A refusal may come before its key is looked up, so only an answer speaks for all tries.
                 return match may_be_applied
                     && !outcome.as_ref().is_ok_and(|it| it.answers().is_ok())
@@ -99,8 +103,8 @@ impl AppServer {
     }
 
     /// Says whether there may be another try.
-    async fn wait_to_repeat(&self, tries: u32, deadline: Instant) -> bool {
-        for step in (tries..).take_while(|_| Instant::now() < deadline) {
+    async fn wait_to_repeat(&self, first_step: u32, deadline: Instant) -> bool {
+        for step in (first_step..).take_while(|_| Instant::now() < deadline) {
             if step > 0 {
                 let pause = Duration::from_millis((10 << step.min(7)).min(1000));
                 tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
