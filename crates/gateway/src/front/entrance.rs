@@ -32,8 +32,14 @@ pub enum Letter {
 pub struct Arrival {
     pub parts: Parts,
     pub seat: Arc<Seat>,
-    /// For the direct protocol, the headers that say where the connection was made to.
-    pub address: Option<Box<KeptHead>>,
+    pub speaks: Speaks,
+}
+
+pub enum Speaks {
+    Http1,
+    Http2(Arc<Door>, Handle),
+    /// With the headers that say where the connection was made to.
+    Direct(Box<KeptHead>),
 }
 
 #[derive(Clone)]
@@ -44,13 +50,9 @@ impl Entrance {
         Self(mail)
     }
 
-    pub fn hand_over_http(&self, stream: Stream, seat: Arc<Seat>) {
-        self.hand_over(stream, seat, None);
-    }
-
-    fn hand_over(&self, stream: Stream, seat: Arc<Seat>, address: Option<Box<KeptHead>>) {
+    pub fn hand_over(&self, stream: Stream, seat: Arc<Seat>, speaks: Speaks) {
         match stream.into_parts() {
-            Ok(parts) => self.0.send(Letter::Arrived(Box::new(Arrival { parts, seat, address }))),
+            Ok(parts) => self.0.send(Letter::Arrived(Box::new(Arrival { parts, seat, speaks }))),
             Err(error) => tracing::debug!(%error, "a client's connection failed"),
         }
     }
@@ -102,7 +104,7 @@ pub fn upgrade(
         let parts = upgraded.downcast::<TokioIo<Stream>>().expect("hyper serves only streams");
         let mut stream = parts.io.into_inner();
         stream.unread = [&parts.read_buf[..], &stream.unread].concat()[..].into();
-        entrance.hand_over(stream, seat, Some(address));
+        entrance.hand_over(stream, seat, Speaks::Direct(address));
     });
     Ok(response)
 }

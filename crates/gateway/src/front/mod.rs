@@ -1,4 +1,4 @@
-//! The front door on an edge's loop: the direct protocol, and plain HTTP/1.1.
+//! The front door on an edge's loop: the direct protocol, plain HTTP/1.1 and HTTP/2.
 //!
 //! A connection is accepted and secured by a task, and comes here through the [`Entrance`]. A plain request
 //! is then read, checked, tried at its home and answered with no task, timer or other thread. Any other
@@ -10,10 +10,12 @@ mod connection;
 mod direct;
 mod entrance;
 mod http1;
+mod http2;
+mod pipe;
 mod plain;
 mod slots;
 
-pub use entrance::{Entrance, upgrade};
+pub use entrance::{Entrance, Speaks, upgrade};
 pub use plain::may_be_plain;
 
 use crate::database::Reply;
