@@ -3,7 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from edge_kit import Stream, attempt, execute
+from edge_kit import Stream, attempt
 from harness import Json, cluster, finish
 
 INSERT, FAULTY = "INSERT INTO jobs VALUES (1)", "INSERT INTO missing VALUES (1)"
@@ -75,9 +75,12 @@ with cluster("--lakes", 1) as c, ThreadPoolExecutor() as pool:
     for chain in CHAINS:
         stream.must("BEGIN", INSERT)
         other = pool.submit(attempt, c, "acme", "INSERT INTO jobs VALUES (2)", 0)
-        while not other.done():
-            assert "!" not in told(stream, chain)
-        stream.post([execute("COMMIT")])
+        # Its new transaction is rolled back once the other has waited 5 s, and no sooner.
+        began = time.monotonic()
+        while not other.done() and "!" not in told(stream, chain):
+            pass
+        assert time.monotonic() > began + 4
+        stream.post([{"type": "close"}])
         if other.result() != []:
             finish(False, f"beside a {chain['type']}, another write got {other.result()}")
     finish(True, "the other writer had its turn")
