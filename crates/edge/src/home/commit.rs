@@ -236,11 +236,6 @@ impl Home<'_> {
         self.env.room.buffered += summary.weight;
         let queue = self.replica.buffer.queue_of(place.db);
         self.leader.shipper.backlog.note_logged(queue, summary.cost, ticket);
-        self.leader.moves.note_changed(
-            place.db,
-            &summary.delta,
-            summary.weight,
-            self.env.now.steady,
-        );
+        self.leader.moves.note_changed(place.db, &summary.delta, summary.weight);
     }
 }
