@@ -15,6 +15,7 @@ mod distances;
 mod driver;
 mod dry_run;
 mod earlier;
+mod effort;
 mod erasure;
 mod evacuation;
 mod finalize;
@@ -90,6 +91,7 @@ pub struct Control(Arc<Shared>);
 struct Shared {
     router: Router,
     loops: u16,
+    effort: effort::Effort,
     creates: Batcher<Wanted, create::Outcome>,
     /// Takes the ids of databases that their homes have made.
     made: Batcher<Vec<tidewater_model::DbId>, ()>,
@@ -119,6 +121,7 @@ impl Control {
         let control = Self(Arc::new(Shared {
             router,
             loops,
+            effort: Default::default(),
             creates,
             made,
             versions,

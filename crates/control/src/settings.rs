@@ -31,6 +31,9 @@ pub(crate) struct Profile {
     /// How many loops an edge has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loops: Option<Since<4, u16>>,
+    /// How many cores an edge has kept busy in the last minute.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub busy_cores: Option<Since<4, f32>>,
 }
 
 impl Control {
@@ -42,6 +45,7 @@ impl Control {
             version: self.net().own_version(),
             head_version: self.head_version(),
             loops: self.net().since(self.0.loops),
+            busy_cores: self.busy_cores().and_then(|cores| self.net().since(cores)),
         }
     }
 
