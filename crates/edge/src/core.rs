@@ -7,6 +7,7 @@ use crate::buffer::Room;
 use crate::checkpoint::{self, Checkpointer};
 use crate::env::{CallId, Env, Finished, Job, JobKind, Output, PACE, ShipmentId};
 use crate::group::Group;
+use crate::handover::Handovers;
 use crate::home::Home;
 use crate::leader::Call;
 use crate::pages::Eviction;
@@ -47,6 +48,7 @@ pub struct Core {
     pub(crate) groups: BTreeMap<GroupId, Group>,
     pub(crate) checkpointer: Checkpointer,
     pub(crate) eviction: Eviction,
+    pub(crate) handovers: Handovers,
     pub(crate) purging: Purging,
     pub(crate) queue: Queue,
     /// Away while it writes.
@@ -112,6 +114,7 @@ impl Core {
             groups: groups.collect(),
             checkpointer: Checkpointer::new(now.steady),
             eviction: Eviction::default(),
+            handovers: Handovers::default(),
             purging,
             queue: Queue::new(),
             log_writer: Some(log_writer),
@@ -312,6 +315,7 @@ impl Core {
         for (id, _) in self.groups.iter().filter(|_| self.env.slow_requests > 0) {
             self.env.raft.set_unfinished(*id, true);
         }
+        self.pace_handovers(true);
         self.env.raft.abdicate();
     }
 
@@ -403,6 +407,8 @@ impl Core {
         let mut homes = self.groups.iter().filter(|(id, _)| **id != GroupId::CATALOG);
         self.env.may_be_on_old_folder = homes.any(|(_, group)| group.may_be_old_copy(&self.env));
         self.groups.values_mut().for_each(|group| group.upkeep(&mut self.env));
+        self.tend_inheritances();
+        self.pace_handovers(self.env.raft.has_abdicated());
         self.tend_purge();
         self.tend_checkpoint();
         self.env.bound_held_log();

@@ -4,6 +4,7 @@ use crate::audit::Audit;
 use crate::copy::Copies;
 use crate::env::Env;
 use crate::home::{Home, Leader, Orphans};
+use crate::inheritance::Inheritance;
 use crate::pages::{Hints, Step};
 use crate::peer::{Body, PeerMessage};
 use crate::repair::Repairs;
@@ -28,11 +29,12 @@ pub struct Group {
     pub scrub: Scrub,
     pub audit: Option<Audit>,
     pub inquiry: Inquiry,
+    pub inheritance: Inheritance,
+    pub hints: Hints,
     /// The region given when this node founded the group, if it did since it started.
     pub founded_in: Option<String>,
     leader: Option<Box<Leader>>,
     orphans: Orphans,
-    hints: Hints,
     /// What the router was last told.
     shown: Option<LocalView>,
     /// Whether the leader was last told that this node's checkpoints are behind.
@@ -51,6 +53,7 @@ impl Group {
             scrub,
             audit: None,
             inquiry: Inquiry::default(),
+            inheritance: Inheritance::default(),
             founded_in: None,
             leader: None,
             orphans,
@@ -163,6 +166,7 @@ impl Group {
         tracing::info!(group = %self.replica.id, %term, "leading");
         let leader = self.leader.insert(Box::new(Leader::new(term, &self.replica, env)));
         leader.warming.wanted = self.hints.take();
+        leader.cache.inherited = self.inheritance.begin_term(env.now.steady).collect();
         let region = self.founded_in.clone().unwrap_or_else(|| env.config.region.clone());
         self.home(env).expect("it has just begun to lead").begin(region);
     }
@@ -182,7 +186,7 @@ impl Group {
         self.step_down(env);
         self.orphans.give_up(env);
         env.discard(std::mem::replace(&mut self.replica, replica));
-        (self.repairs, self.scrub) = Default::default();
+        (self.repairs, self.scrub, self.inheritance) = Default::default();
         self.tell_raft_of_rift(env);
     }
 
@@ -200,6 +204,8 @@ impl Group {
             Body::ShortOfMemory => env.room.report_memory(id, env.now.steady),
             Body::Behind(is_behind) => env.room.report_behind(id, from, is_behind, env.now.steady),
             Body::Hints(hints) => self.hints.add(hints),
+            Body::Prepare(hints) => self.prepare_to_lead(env, from, hints),
+            Body::Prepared(_) => self.inheritance.prepared = Some(from),
             Body::Copy(chunk) => self.receive_chunk(env, from, chunk),
             Body::Copied { copy, chunk, wanted } => {
                 self.chunk_received(env, from, copy, chunk, &wanted)

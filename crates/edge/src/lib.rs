@@ -31,7 +31,9 @@ mod fitness;
 #[cfg(test)]
 mod golden;
 mod group;
+mod handover;
 mod home;
+mod inheritance;
 mod leader;
 mod leaders;
 mod lease;

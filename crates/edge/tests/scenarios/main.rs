@@ -11,6 +11,7 @@ mod earlier;
 mod examinations;
 mod fleet;
 mod founding;
+mod handovers;
 mod hung_disks;
 mod large_upgrades;
 mod large_writes;

@@ -76,6 +76,11 @@ pub(crate) struct RaftGroup {
     pub whole: Vec<NodeId>,
     /// Whether the owner has work that would be lost with the term.
     pub has_unfinished: bool,
+    /// Whether a leader that could go on should, while the owner prepares its heir. That holds even if the
+    /// node has abdicated.
+    pub awaits_heir: bool,
+    /// Until then, a leader has only just replaced one that stopped, and has no cache to lose.
+    fresh_until: Duration,
     /// Whether the owner has a part of a copy, which would be lost if this node left.
     pub is_being_copied: bool,
     /// The owner is sending a copy of it.
@@ -118,6 +123,8 @@ impl RaftGroup {
             called_from: LogId::default(),
             whole: Vec::new(),
             has_unfinished: false,
+            awaits_heir: false,
+            fresh_until: Duration::ZERO,
             is_being_copied: false,
             is_being_sent: false,
             is_avoided: false,
@@ -286,8 +293,12 @@ impl RaftGroup {
                 && !members.is_majority(|voter| voter != me && peers.agrees(voter) == Some(false))
     }
 
+    fn has_abdicated(&self, cx: &Context) -> bool {
+        cx.abdicated && !(self.awaits_heir && matches!(self.role, Role::Leader(_)))
+    }
+
     fn fit_to_lead(&self, cx: &Context) -> bool {
-        !cx.abdicated && self.is_sound(cx)
+        !self.has_abdicated(cx) && self.is_sound(cx)
     }
 
     fn is_willing_to_lead(&self, cx: &Context) -> bool {
@@ -315,7 +326,8 @@ impl RaftGroup {
 
     pub fn serving(&self, cx: &Context) -> Option<Term> {
         let Role::Leader(leader) = &self.role else { return None };
-        let stays = leader.handover.is_none() && (!cx.abdicated || leader.winding_down.is_some());
+        let stays =
+            leader.handover.is_none() && (!self.has_abdicated(cx) || leader.winding_down.is_some());
         (leader.ready && stays && self.is_sound(cx)).then_some(self.term)
     }
 

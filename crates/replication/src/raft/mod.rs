@@ -267,6 +267,29 @@ impl Raft {
         }
     }
 
+    /// The member that this leader will soon hand the group to, or would if it were to stop.
+    pub fn heir(&self, group: GroupId, is_stopping: bool) -> Option<NodeId> {
+        self.group(group)?.successor(!is_stopping, Duration::ZERO, &self.cx)
+    }
+
+    /// Whether this follower is the one that should take over from the leader.
+    pub fn is_first_heir(&self, group: GroupId) -> bool {
+        self.group(group).is_some_and(|group| {
+            let (wanted, leader) = (&group.log.members().wanted, group.leader(&self.cx));
+            wanted.iter().find(|it| Some(**it) != leader) == Some(&self.cx.config.me)
+        })
+    }
+
+    /// Of the groups that this node could go on leading, it hands over none of these for now.
+    pub fn hold_for_heirs(&mut self, held: &[GroupId]) {
+        let mut let_go = Vec::new();
+        for (id, slot) in &mut self.groups {
+            let was_held = std::mem::replace(&mut slot.group.awaits_heir, held.contains(id));
+            let_go.extend((was_held && !slot.group.awaits_heir).then_some(*id));
+        }
+        let_go.into_iter().for_each(|id| _ = self.with(id, RaftGroup::consider_handover));
+    }
+
     /// Whether a handover is waiting for unfinished work, so that no more of it should begin.
     pub fn is_winding_down(&self, group: GroupId) -> bool {
         self.group(group).is_some_and(RaftGroup::is_winding_down)
