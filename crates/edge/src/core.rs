@@ -500,7 +500,7 @@ impl Core {
             groups: self.groups.keys().copied().collect(),
             leading: led.map(|(id, _)| *id).collect(),
             coming_back: self.groups.keys().filter_map(waiting).collect(),
-            disputes: self.groups.keys().filter_map(|id| self.env.raft.dispute(*id)).collect(),
+            disputes: self.env.raft.disputes(),
             buffer_bytes: self.env.room.buffered,
             buffer_cap_bytes: self.env.config.buffer_bytes,
             disk_free_bytes: self.env.room.disk_free,

@@ -12,7 +12,7 @@ mod rounds;
 mod vouching;
 mod write_off;
 
-pub(crate) use descent::Admission;
+pub(crate) use descent::{Admission, FRESH_FOR};
 pub(crate) use floor::floor_after_leaving;
 pub(crate) use vouching::Trust;
 pub use vouching::Word;

@@ -2,7 +2,7 @@
 
 use super::Raft;
 use crate::batch::{BatchReader, Read};
-use crate::group::{Admission, floor_after_leaving};
+use crate::group::{Admission, FRESH_FOR, floor_after_leaving};
 use crate::incarnation::{History, Verdict};
 use crate::log::{Entry, Log};
 use crate::message::{Message, Sender};
@@ -10,6 +10,7 @@ use crate::shared_log::{Extract, Record};
 use crate::steps::count;
 use crate::{Base, Event, Index, LogId};
 use bytes::Bytes;
+use tidewater_model::home::Dispute;
 use tidewater_model::{GroupId, NodeId, Term};
 
 impl Raft {
@@ -57,6 +58,7 @@ impl Raft {
             Some(Verdict::GiveUp) => self.forget_leaving(id),
             // A floor from the wrong history would bar every candidate of the right one.
             Some(Verdict::Dispute) if is_out => {
+                self.rivals_of_left.insert((id, from), self.cx.now);
                 if !matches!(message, Message::Parted { .. }) {
                     let sender = Sender { incarnation: base.id.incarnation, history: Some(then()) };
                     self.cx.peers.send(from, id, sender, parted);
@@ -67,6 +69,19 @@ impl Raft {
             _ => {}
         }
         Admission::Deliver
+    }
+
+    /// Those of its groups, and those of groups that it has left in a history that the others dispute.
+    pub fn disputes(&self) -> Vec<Dispute> {
+        let of_left = self.left.iter().filter_map(|(&group, base)| {
+            let rivals = self.rivals_of_left.iter();
+            let rivals =
+                rivals.filter(|((of, _), at)| *of == group && self.cx.now < **at + FRESH_FOR);
+            let rivals = Vec::from_iter(rivals.map(|((_, rival), _)| *rival));
+            let vouched_at = base.members.incarnation.vouched_at;
+            (!rivals.is_empty()).then_some(Dispute { group, rivals, vouched_at })
+        });
+        self.groups.values().filter_map(|slot| slot.group.dispute()).chain(of_left).collect()
     }
 
     fn give_up(&mut self, group: GroupId) {

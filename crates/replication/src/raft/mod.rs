@@ -29,6 +29,8 @@ pub struct Raft {
     groups: BTreeMap<GroupId, Slot>,
     /// The groups that this node was removed from, each with the membership that left it out.
     left: BTreeMap<GroupId, Base>,
+    /// When each member last spoke from a history that disputes the one that this node has left.
+    rivals_of_left: BTreeMap<(GroupId, NodeId), Duration>,
     journal: Journal,
     /// Groups that may have something to send.
     to_flush: Vec<GroupId>,
@@ -82,6 +84,7 @@ impl Raft {
             disk,
             groups: BTreeMap::new(),
             left: recovered.left,
+            rivals_of_left: BTreeMap::new(),
             journal,
             to_flush: Vec::new(),
             to_write: Vec::new(),
