@@ -9,6 +9,7 @@ use crate::balance::{self, Shift};
 use crate::distances::Distances;
 use crate::layout::{GroupState, Layout, NodeState, RegionState};
 use crate::placement::{Change, Placement};
+use crate::release_notes::{RowsChanged, rows_changed_in};
 use crate::settings::Profile;
 use crate::stages::{Stop, stops_due};
 use crate::survey::Survey;
@@ -57,7 +58,7 @@ pub(crate) enum Job {
     Spread(String),
     Finalize,
     StopRollout(Stop),
-    NoteRows(GroupId),
+    NoteRows,
     SetFloors,
     TellOfFloors(GroupId),
 }
@@ -76,7 +77,7 @@ impl std::fmt::Display for Job {
                 write!(f, "moving from group {source} to group {target}")
             }
             Self::Spread(app) => write!(f, "publishing {app}"),
-            Self::NoteRows(group) => write!(f, "noting what releases changed in group {group}"),
+            Self::NoteRows => write!(f, "noting what releases changed"),
             Self::SetFloors => write!(f, "skipping the LSNs that reused names have had"),
             Self::TellOfFloors(group) => write!(f, "telling group {group} about reused names"),
             Self::Finalize => write!(f, "spreading the cluster's version"),
@@ -91,6 +92,7 @@ struct Material {
     shifts: BTreeMap<String, Vec<Shift>>,
     /// The lowest and the highest id of each group's abandoned databases.
     abandoned: BTreeMap<GroupId, [DbId; 2]>,
+    rows_changed: Vec<RowsChanged>,
 }
 
 /// Since when each of some things has been true without a break.
@@ -225,11 +227,13 @@ impl Driver {
         let versions = listed.map(|it| control.versions_seen(it, &layout, &survey, &profiles));
         late.extend(versions.is_ok_and(|it| !it.next_steps().is_empty()).then_some(Job::Finalize));
         late.extend(stops_due(&survey).map(Job::StopRollout));
+        let mut rows_changed = Vec::new();
         if is_whole {
-            late.extend(self.rows_to_note(&survey));
+            rows_changed = self.rows_to_note(&survey);
+            late.extend((!rows_changed.is_empty()).then_some(Job::NoteRows));
             late.extend(floor_jobs(are_floors_due, &layout, &survey));
         }
-        self.start(&late, &layout, Material { shifts, ..Material::default() });
+        self.start(&late, &layout, Material { shifts, rows_changed, ..Material::default() });
 
         jobs.append(&mut late);
         self.failed.retain(|job, _| jobs.contains(job));
@@ -308,14 +312,17 @@ impl Driver {
         wrongly_led.chain(waiting.map(|(node, _)| Job::TellOfDead(*node))).chain(stranded).collect()
     }
 
-    fn rows_to_note(&mut self, survey: &Survey) -> Vec<Job> {
-        let due = survey.groups.iter().filter_map(|(group, led)| {
-            let job = Some(Job::NoteRows(*group)).filter(|it| !self.running.contains_key(it))?;
+    fn rows_to_note(&mut self, survey: &Survey) -> Vec<RowsChanged> {
+        if self.running.contains_key(&Job::NoteRows) {
+            return Vec::new();
+        } else if self.failed.contains_key(&Job::NoteRows) {
+            self.noted_rows.clear();
+        }
+        let due = survey.groups.iter().filter(|(group, led)| {
             let rows = led.status.apps.iter().flat_map(|it| it.rows_changed.values()).sum();
-            let noted = self.noted_rows.insert(*group, rows).unwrap_or_default();
-            (noted != rows || self.failed.contains_key(&job)).then_some(job)
+            self.noted_rows.insert(**group, rows).unwrap_or_default() != rows
         });
-        due.collect()
+        due.flat_map(|(group, led)| rows_changed_in(*group, &led.status)).collect()
     }
 
     fn shifts(&mut self, layout: &Layout, survey: &Survey) -> BTreeMap<String, Vec<Shift>> {
@@ -343,8 +350,12 @@ impl Driver {
             let (control, shared, work) = (self.control.clone(), shared.clone(), job.clone());
             let task = tokio::spawn(async move {
                 tokio::time::sleep(delay).await;
+                // During a sweep there is always more to note, so the rounds would never pause.
+                let wakes = work != Job::NoteRows;
                 let outcome = run_job(&control, work, &shared.0, &shared.1).await;
-                control.0.driver.wake.notify_one();
+                if wakes {
+                    control.0.driver.wake.notify_one();
+                }
                 outcome
             });
             self.running.insert(job.clone(), AbortOnDropHandle::new(task));
@@ -419,7 +430,7 @@ async fn run_job(control: &Control, job: Job, layout: &Layout, material: &Materi
         Job::FinishMoves { source, target } => control.finish_moves(source, target).await,
         Job::FreeStranded { source, target } => control.free_stranded(source, target).await,
         Job::Spread(app) => control.spread_to_all(&app).await,
-        Job::NoteRows(group) => control.note_rows_changed(group).await,
+        Job::NoteRows => control.note_rows(&material.rows_changed).await,
         Job::SetFloors => control.set_floors().await,
         Job::TellOfFloors(group) => control.tell_that_floors_are_set(group).await,
         Job::Finalize => control.finish_finalizing().await,
