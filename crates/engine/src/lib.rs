@@ -4,7 +4,9 @@
 //! [`Pages`], and hands back a [`Commit`] for the caller to log and apply. Dropping a commit is
 //! therefore a perfect rollback. The same pages, request, time and seed give the same bytes.
 
+mod ahead;
 mod arguments;
+mod btree;
 mod capture;
 mod client;
 mod codes;
@@ -61,7 +63,7 @@ pub use rewrite::{NewPages, Rewrite};
 pub use scratch::{Scratch, ScratchFile, SpilledChanges};
 pub use side::epoch_of;
 
-pub use sqlite::{bound_statement_memory, is_containing_panics};
+pub use sqlite::{bound_statement_memory, is_containing_panics, prefetch};
 pub use tidewater_schema::{App, not_rolled_out};
 pub use tidewater_sqlite::stack::with_full_depth;
 pub use tidewater_sqlite::start_loading;

@@ -6,6 +6,7 @@ use crate::crashes::Work;
 use crate::engine::{Shared, Suspended};
 use crate::header::Header;
 use crate::host::Host;
+use crate::kept::Kept;
 use crate::large::{self, Spill};
 use crate::meter::Stop;
 use crate::pragmas::Settings;
@@ -34,7 +35,14 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
     let may_examine = !context.failed_upgrade && !matches!(context.writes, Writes::Refused(_));
     Host::serve(context, |host| {
         commands::admit(&host.meter, request)?;
-        if let Some(first) = shared.side.recall(host, request)? {
+        let (first, keeps_reply) = (shared.side.recall(host, request), keeps_reply(request));
+        if keeps_reply
+            && host.meter.is_inline()
+            && !matches!(first, Ok(Some(_)) | Err(Stop::Refused(_)))
+        {
+            Kept(host).ask_for_tail()?;
+        }
+        if let Some(first) = first? {
             return Ok(first);
         }
         if let Some(id) = request.session.transaction {
@@ -44,7 +52,7 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
         rules.upgrade = newest.filter(|newest| *newest > stored);
         let lens = lens(app, stored, request.version, rules.upgrade)?;
         refuse_writes_if_retired(app, request.version, &mut rules);
-        if keeps_reply(request) && !matches!(rules.writes, Writes::Refused(_)) {
+        if keeps_reply && !matches!(rules.writes, Writes::Refused(_)) {
             claim_write_lock(&rules)?;
         }
         let settings = Settings::from_session(&request.session.pragmas, is_load(request));
@@ -278,7 +286,7 @@ fn borrow_connection(
         !settings.loading && !host.draft.borrow().header.has_no_orphans;
     let fits = |connection: &Connection| !is_unchecked || connection.matches_database();
     let pooled = match host.meter.is_inline() {
-        true => shared.pool.take(&key).ok_or(None),
+        true => shared.pool.take_inline(&key).ok_or(None),
         false => shared.pool.take_or_wait_for_turn(&key).map_err(Some),
     };
     let connection = match pooled {
@@ -391,7 +399,7 @@ pub fn give_back(shared: &Shared, host: &Host<'_>, mut connection: Box<Connectio
     // After a stop, the rollback itself may be cut short. The connection is then just closed.
     if connection.handle.is_autocommit() || connection.handle.execute_batch("ROLLBACK").is_ok() {
         connection.tainted |= host.meter.has_spoilt_connection();
-        shared.pool.give_back(connection);
+        shared.pool.give_back(connection, host.meter.is_inline());
     }
 }
 

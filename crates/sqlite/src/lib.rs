@@ -28,6 +28,7 @@ mod sys;
 pub mod text;
 mod unnoticed;
 mod upgrading;
+pub mod values;
 
 pub use adoption::guard_parents;
 pub use rowids::{picked_rowid, seed_rowids, spill_rowids};

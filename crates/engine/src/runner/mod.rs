@@ -13,7 +13,7 @@ mod prepare;
 mod references;
 mod writes;
 
-use crate::connection::{Connection, Statement, Statements};
+use crate::connection::{Connection, Statement, TextHash};
 use crate::host::Host;
 use crate::meter::{BYTES_TO_A_STEP, STATEMENT_STEPS, Stop, too_big};
 use crate::pragmas::{self, Handling};
@@ -144,15 +144,14 @@ impl Runner<'_, '_> {
     /// Leaves a statement prepared for a later request.
     pub fn prepare_ahead(&mut self, sql: &str) {
         if let Ok((statement, None)) = self.limited(sql, |runner| runner.prepare(sql)) {
-            self.connection.statements.take(sql);
-            self.connection.statements.put(sql.into(), statement);
+            self.connection.statements.put(TextHash::of(sql), sql, statement.into());
         }
     }
 
     pub fn execute(&mut self, call: &sql::Statement) -> Result<Rows, Failure> {
         // Even a locked app gets the tables in which sync keeps its marks.
         let mends = self.rules.mends;
-        self.rules.mends |= creates_sync_table(&call.sql);
+        self.rules.mends |= call.sql.starts_with('C') && creates_sync_table(&call.sql);
         let result = self.keeping_transaction_whole(call);
         self.rules.mends = mends;
         if self.is_autocommit() {
@@ -176,10 +175,11 @@ impl Runner<'_, '_> {
         if self.host.overflow.get().is_some() && self.is_autocommit() {
             return Err(Stop::from(large::ended()).into());
         }
-        let (key, mut statement) = match self.connection.statements.take(&call.sql) {
-            Some((key, statement)) => (Some(key), statement),
+        let hash = TextHash::of(&call.sql);
+        let mut statement = match self.connection.statements.take(hash, &call.sql) {
+            Some(statement) => statement,
             None => match self.prepare(&call.sql) {
-                Ok((statement, None)) => (Statements::key(&call.sql, &statement), statement),
+                Ok((statement, None)) => statement.into(),
                 Ok((statement, Some(pragma))) => return self.pragma(statement, pragma, call),
                 Err(Failure::Statement(error)) if codes::is_plain(&error.code) => {
                     let alter = self.parsing(&call.sql, || AlterColumn::parse(&call.sql))?;
@@ -196,8 +196,8 @@ impl Runner<'_, '_> {
         let reloads = self.connection.reloads;
         let result = self.run(&mut statement, call);
         // One that has rolled back a change of schema still has that schema's columns.
-        if let Some(key) = key.filter(|_| reloads == self.connection.reloads) {
-            self.connection.statements.put(key, statement);
+        if reloads == self.connection.reloads {
+            self.connection.statements.put(hash, &call.sql, statement);
         }
         result
     }
@@ -319,10 +319,21 @@ impl Runner<'_, '_> {
         // A load stops at its first error, so it has no use for undoing one statement.
         let journals = statement.writes && !self.connection.key.settings.loading;
         let ran = host.guard.watching(statement.kind, || {
-            let on_row = |row: Row<'_>| !wanted || keep(host, row, &mut values, room);
-            let run = || statement.prepared.run(arguments, on_row, || handle.last_error());
-            if journals { tidewater_sqlite::journaling(handle, run) } else { run() }
+            let on_row = |row: Row<'_>| {
+                !wanted || host.meter.is_void() || keep(host, row.values(), &mut values, room)
+            };
+            let may_run_ahead = statement.may_run_ahead && host.meter.is_inline();
+            let failed =
+                || if host.meter.has_stopped() { handle.last_code() } else { handle.last_error() };
+            let run = || statement.prepared.run(arguments, on_row, failed);
+            match journals {
+                true => tidewater_sqlite::journaling(handle, run),
+                false => host.ahead.during(may_run_ahead, run),
+            }
         });
+        if host.meter.is_void() {
+            host.meter.stop(Stop::OverBudget);
+        }
         let failure = ran.err().map(|error| self.explain(error));
         if failure.is_none() && values.len() <= USUAL_REPLY_BYTES {
             statement.usual_reply_bytes = statement.usual_reply_bytes.max(values.len());
@@ -358,6 +369,8 @@ impl Runner<'_, '_> {
                 message = tidewater_schema::sql::as_for_its_writer(&message).into()
             }
             ffi::SQLITE_TOOBIG => message = too_big(&message),
+            // A stand-in lacked a row. A schema that was dropped for that is noticed all the same.
+            ffi::SQLITE_CORRUPT if self.host.meter.is_void() => {}
             // After these, SQLite may have dropped the schema that it had loaded.
             ffi::SQLITE_CORRUPT | ffi::SQLITE_SCHEMA => self.connection.tainted = true,
             ffi::SQLITE_NOMEM => {
@@ -367,6 +380,10 @@ impl Runner<'_, '_> {
                 self.connection.tainted = true;
             }
             _ => {}
+        }
+        // The reason for the stop replaces it. That is as a rule a missing page, so it must be quick.
+        if self.host.meter.has_stopped() {
+            return SqlError { code: String::new(), message };
         }
         if message.contains(tidewater_schema::HIDDEN)
             && let Some(lens) = &self.host.capture.borrow().lens

@@ -100,6 +100,8 @@ impl Runner<'_, '_> {
         let parameters = prepared.parameters();
         let bytes = prepared.bytes() + sql.len() + NAME_BYTES * (columns.len() + parameters.len());
         let statement = Statement {
+            text: Box::default(),
+            may_run_ahead: kind == Kind::Rows && !writes && !prepared.uses_virtual_tables(),
             prepared,
             kind,
             writes,

@@ -79,9 +79,34 @@ structures! {
     }
 
     Btree = "Btree" {
+        calls {
+            pager() -> Pager = "sqlite3BtreePager(it)";
+        }
         unsafe_calls {
             create(root: Field<u32>, flags: i32) -> i32 = "sqlite3BtreeCreateTable(it, root, flags)";
             drop_tree(root: i32, moved: Field<i32>) -> i32 = "sqlite3BtreeDropTable(it, root, moved)";
+        }
+    }
+
+    Pager = "Pager" {
+        fields { has_read, has_read_mut: bool = "hasHeldSharedLock" @ 28; }
+        calls {
+            cache() -> PageCache = "(PCache1*)it->pPCache->pCache";
+        }
+    }
+
+    PageCache = "PCache1" {
+        fields {
+            count: u32 = "nPage" @ 56;
+            unused_count: u32 = "nRecyclable" @ 52;
+            highest_number, highest_number_mut: u32 = "iMaxKey" @ 44;
+        }
+        calls {
+            is_alone() -> bool = "it->pGroup!=&pcache1.grp";
+        }
+        unsafe_calls {
+            free_oldest() =
+                "pcache1RemoveFromHash(PAGE_TO_PGHDR1(pcache1PinPage(it->pGroup->lru.pLruPrev)), 1)";
         }
     }
 
@@ -441,10 +466,17 @@ structures! {
     }
 
     /// A program for SQLite's virtual machine, which is what a prepared statement is.
-    Vdbe = "Vdbe" {
+    Vdbe = "Vdbe" @ 312 | 328 {
         fields {
             first_op: Address = "aOp" @ 136;
             pub next_address: i32 = "nOp" @ 144;
+            first_register: Address = "aMem" @ 104;
+            register_count: i32 = "nMem" @ 36;
+            first_argument: Address = "aVar" @ 128;
+            argument_count: i16 = "nVar" @ 32;
+            cursors: Address = "apCsr" @ 120;
+            first_result: Address = "pResultRow" @ 160;
+            result_count: u16 = "nResColumn" @ 192 | 204;
             first_trigger: Option<SubProgram> = "pProgram" @ 296 | 312;
         }
         calls {
