@@ -45,8 +45,7 @@ pub struct ReadId {
 pub struct Cold {
     pieces: Pieces,
     misses: u8,
-    /// How many pages it had read by its last miss.
-    pages_read: u32,
+    own_pages: Vec<u32>,
 }
 
 /// One leader's calls that wait for reads.
@@ -91,7 +90,7 @@ impl ColdRequests {
     /// Gives a reader what the call's earlier runs have fetched.
     pub fn equip(&self, call: &mut Call, reader: &mut Reader<'_>) {
         if let Some(cold) = &mut call.cold {
-            reader.pages_read_before = cold.pages_read;
+            reader.own_pages = std::mem::take(&mut cold.own_pages);
             cold.pieces.lacking.clear();
             *reader.pieces() = std::mem::take(&mut cold.pieces);
         }
@@ -113,8 +112,11 @@ impl ColdRequests {
             true => self.misses_since_asking += 1,
             false => self.note_answer(1.0),
         }
+        if reader.misses == 1 {
+            pieces.lack_run();
+        }
         let cold = call.cold.get_or_insert_default();
-        (cold.pieces, cold.pages_read) = (pieces, reader.pages_read_by_miss);
+        (cold.pieces, cold.own_pages) = (pieces, std::mem::take(&mut reader.own_pages));
     }
 
     fn note_answer(&mut self, missed: f32) {

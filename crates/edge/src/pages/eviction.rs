@@ -9,8 +9,8 @@ use tidewater_model::GroupId;
 
 /// How many bytes of pages the hand may pass for each that the caches gain.
 const EFFORT: u64 = 32;
-/// And in one burst, which makes about a millisecond.
-const BURST_BYTES: u64 = 32 << 20;
+/// And in one burst, which makes about a quarter of a millisecond.
+const BURST_BYTES: u64 = 8 << 20;
 
 #[derive(Default)]
 pub struct Eviction {
