@@ -39,6 +39,14 @@ fn main() {
         build.flag("-fno-sanitize-recover=all");
         println!("cargo:rustc-link-lib=asan\ncargo:rustc-link-lib=ubsan");
     }
+    // scripts/release has GCC count what a benchmark runs, and then optimise for that.
+    println!("cargo:rerun-if-env-changed=TIDEWATER_SQLITE_GUIDANCE");
+    if let Ok(flag) = env::var("TIDEWATER_SQLITE_GUIDANCE")
+        && build.get_compiler().is_like_gnu()
+    {
+        build.flags([&*flag, "-fprofile-correction", "-fprofile-partial-training"]);
+        println!("cargo:rustc-link-lib=gcov");
+    }
     build
         // Schema versions hide the columns that they don't know.
         .define("SQLITE_ENABLE_HIDDEN_COLUMNS", None)
