@@ -38,6 +38,9 @@ ten seconds ahead would make a new leader wait that long, or misdate its writes.
 A joined call is answered only when its slowest part is. So only shipments that wait for the lake's next commit anyway are joined, and an edge waits for its groups for a quarter
 of the usual time. The caller then calls the rest one by one, as it does before cluster version 4.
 
+On one loop, with the real app at 2,000 writes a second, eight groups for an edge cost 205 µs a request and two cost 200. That is one run of 32 turns each, on a busy machine,
+and its error is about 3 µs. We did not measure what each of the changes above gains by itself.
+
 ## Finding a name
 
 | Option | Against |
@@ -63,3 +66,14 @@ code, as the run did not log where requests went. A first try now stays in its r
 A batch's groups answer one by one, and each answer could become its own write to the catalog. With hundreds of groups in a region, that is most of the catalog's writes. A node now has one such
 write out at a time, for all of its batches. The range of ids for each group's unfinished creates, the catalog's date on a create, and the listing of a small region are
 from [earlier work](set-aside/forty-regions.md#what-grew-creates), which has their figures.
+
+**That did not make creates faster where we could measure it.** 24 clients made 120,000 databases in three regions of seven edges, on a machine with a load of 130.
+
+| Runs in order | Before | After |
+| --- | --- | --- |
+| Time, s | 9.0, 7.9 | 9.4, 9.2 |
+| Groups in a region | 14 | 42 |
+| The catalog's leader, CPU seconds | 6.2, 5.5 | 6.2, 6.1 |
+
+So the catalog now bears three times the groups for the same cost, which is still 50 µs a name. A profile of the old build is flat: over half is the worker that inserts the rows and their
+four indexes, and the rest is the loop, which reads them back and marks them live. A real gain needs a catalog that writes each name once, or several catalogs.

@@ -26,3 +26,15 @@ A loop holds back each busy group until its heir has answered, or for 1.5 s, and
 its peers know, but a group that is held goes on serving. After 4 s it lets go of all. An unfit leader is never held, and neither is a group with under 20 requests a second or a small cache.
 
 After a kill, the third member wins the election if its log is the longer. It used to hand over a second later, so the group started cold twice. It now does so at its first heartbeats.
+
+## Figures from one machine
+
+These are from one loop for each edge, on six cores of a machine whose disk other work kept busy. Each is one run.
+
+| | Without either change | With both |
+| --- | --- | --- |
+| A request at 2,000 writes a second, with no failure and no handover | 194 µs | 200 µs, or 3.0% ± 1.7 more |
+| `restart` at 1,500: the worst second's p99 | 136 ms | 95 ms |
+
+The heirs' workers had under 0.4 µs of each request, so most of that 3% is probably chance. A profile of a restart showed both survivors' loops full for as long as the third edge
+was away, with no function standing out, and the disk stalled for 130 ms before any fault. So this machine can't say what the changes gain.
