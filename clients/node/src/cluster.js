@@ -74,6 +74,9 @@ export class Cluster {
     const reply = await edge.send(message, patience);
     const leader = reply.headers["tidewater-leader"];
     if (leader) {
+      const [hinted, named] = [this.#leaderOf(message.database), this.#nodes.get(leader)];
+      if (hinted === edge && named !== edge) edge.standing.noteStaleHint();
+      named?.standing.noteLeads();
       if (this.#leaders.size >= LEADERS)
         [this.#olderLeaders, this.#leaders] = [this.#leaders, new Map()];
       this.#leaders.set(message.database, leader);
@@ -98,6 +101,11 @@ export class Cluster {
     this.#edges.forEach((edge) => edge.close());
   }
 
+  /** @param {string} database */
+  #leaderOf(database) {
+    return this.#nodes.get(this.#leaders.get(database) ?? this.#olderLeaders.get(database));
+  }
+
   /**
    * It dials the better edges that it passes over, for later requests.
    * @param {string} database
@@ -105,7 +113,7 @@ export class Cluster {
    * @param {{mayLeave: boolean}} reach Whether an edge of any region will do.
    */
   #nearest(database, isFit, { mayLeave }) {
-    const leader = this.#nodes.get(this.#leaders.get(database) ?? this.#olderLeaders.get(database));
+    const leader = this.#leaderOf(database);
     if (leader?.mayDial({ isUrgent: false })) this.#dial([leader], { isUrgent: false });
     if (leader && isFit(leader)) return leader;
     const region = leader?.region ?? this.#region;

@@ -10,6 +10,7 @@ mod direct;
 mod edge;
 mod http2;
 mod message;
+mod standing;
 mod watch;
 
 pub use message::Message;
@@ -131,7 +132,11 @@ impl AppServer {
         };
         let reply = self.edges[edge].send(message, silence).await?;
         if let Some(place) = self.edges.iter().position(|it| Some(it.node()) == reply.leader) {
-            self.leaders[db as usize].store(place as u16 + 1, Relaxed);
+            let hint = self.leaders[db as usize].swap(place as u16 + 1, Relaxed);
+            if place != edge && usize::from(hint) == edge + 1 {
+                self.edges[edge].standing.note_stale_hint();
+            }
+            self.edges[place].standing.note_leads();
         }
         Ok(reply)
     }

@@ -20,6 +20,10 @@ pub enum Scenario {
     Restart,
     /// An edge is starved of CPU, and stays so
     Slow,
+    /// An edge stalls for one second in every three
+    Flap,
+    /// An edge falls silent, and its connections stay open
+    Silent,
     /// Nothing is done, and you bring about faults of the first region's edges, as with --url
     Watch,
     /// One workspace is offered ten times what it can take
