@@ -219,7 +219,7 @@ impl Side {
             ),
             None => Code::Conflict.error(
                 "the transaction is no longer open, as it idled too long, a reply was lost or its \
-                 database's home changed: start it again from BEGIN",
+                 database's home changed, or it had to give way to another writer: start it again from BEGIN",
             ),
         })
     }

@@ -26,6 +26,8 @@ const MOST_REQUESTS: usize = REQUESTS + 4096;
 const FEW_REQUESTS: u32 = 16;
 /// So that one database that is stuck or flooded can't take every place.
 const REQUESTS_PER_DATABASE: u32 = 4096;
+/// Past any of those, so many more places are kept for open transactions, which the others may be waiting for.
+const RESERVED: u32 = 1024;
 /// Databases are counted by the hash of their name, in this many lists that have a lock each.
 const COUNTER_LISTS: usize = 1024;
 /// Management calls and queries have places of their own, so that operators get through.
@@ -67,14 +69,21 @@ pub struct Admitted {
     /// The hash of its name.
     database: u64,
     is_surplus: bool,
+    /// The limit that it is past, if it has one of the reserved places.
+    excess: Option<&'static str>,
     pub fate: Fate,
 }
 
 impl Admitted {
-    /// Refuses a request that its overloaded home would have no time for, unless it `must_go_on`.
-    pub fn check_window(&self, must_go_on: impl FnOnce() -> bool) -> Result<()> {
-        if !self.is_surplus || must_go_on() {
+    /// Refuses a request that is past a limit, or that its overloaded home would have no time for, unless it
+    /// is of an open transaction.
+    pub fn check(&self, is_for_home: bool, is_in_transaction: impl FnOnce() -> bool) -> Result<()> {
+        let is_surplus = self.is_surplus && is_for_home;
+        if !is_surplus && self.excess.is_none() || is_in_transaction() {
             return Ok(());
+        }
+        if let Some(cause) = self.excess.filter(|_| !is_surplus) {
+            return Err(busy(cause));
         }
         self.admission.shed_total.increment(1);
         Err(overloaded())
@@ -121,20 +130,28 @@ impl Held<'_> {
 }
 
 impl Admission {
+    /// For a request that is of no transaction, and that no window covers.
     pub fn admit(self: &Arc<Self>, database: &str) -> Result<Admitted> {
+        self.reserve(database).and_then(|it| it.check(false, || false).map(|()| it))
+    }
+
+    /// The request may go on only once it has passed [`Admitted::check`].
+    pub fn reserve(self: &Arc<Self>, database: &str) -> Result<Admitted> {
         MEMORY.admit(database).inspect_err(count_shed)?;
         let database = self.hasher.hash_one(database);
         let (ahead, is_surplus) = self.counts_with(database).add(database, Instant::now);
-        let admitted =
-            Admitted { admission: self.clone(), database, is_surplus, fate: Fate::Other };
+        let in_flight = self.in_flight.fetch_add(1, Relaxed);
         let most = if ahead < FEW_REQUESTS { MOST_REQUESTS } else { REQUESTS };
-        if self.in_flight.fetch_add(1, Relaxed) >= most {
-            return Err(busy("this node is overloaded"));
-        }
-        if ahead >= REQUESTS_PER_DATABASE {
-            return Err(busy("too many requests are waiting for this database"));
-        }
-        Ok(admitted)
+        let excess_beyond = |more: u32| {
+            if in_flight >= most + more as usize {
+                return Some("this node is overloaded");
+            }
+            let is_flooded = ahead >= REQUESTS_PER_DATABASE + more;
+            is_flooded.then_some("too many requests are waiting for this database")
+        };
+        let (admission, excess, fate) = (self.clone(), excess_beyond(0), Fate::Other);
+        let admitted = Admitted { admission, database, is_surplus, excess, fate };
+        excess_beyond(RESERVED).map_or(Ok(admitted), |cause| Err(busy(cause)))
     }
 
     fn counts_with(&self, database: u64) -> &Counts {
@@ -192,6 +209,7 @@ mod tests {
         let admitted: Vec<_> = (0..REQUESTS).map_while(|_| admission.admit("hot").ok()).collect();
         assert_eq!(admitted.len(), REQUESTS_PER_DATABASE as usize);
         assert!(["a", "b", "c", "d"].iter().any(|other| admission.admit(other).is_ok()));
+        assert!(admission.reserve("hot").unwrap().check(true, || true).is_ok());
         drop(admitted);
         assert!(admission.admit("hot").is_ok());
         assert_eq!(admission.in_flight.load(Relaxed), 0);

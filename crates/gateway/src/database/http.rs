@@ -17,7 +17,7 @@ use bytes::Bytes;
 use tidewater_auth::Grant;
 use tidewater_catalog::{Forward, Tried};
 use tidewater_direct::Mode;
-use tidewater_hrana::http::{Endpoint, Exchange, has_baton, parse, unread};
+use tidewater_hrana::http::{Endpoint, Exchange, is_in_transaction, parse, unread};
 use tidewater_hrana::{Probe, TextGuard, is_python, refuse_stray};
 use tidewater_model::home::is_overloaded;
 use tidewater_model::memory::Claim;
@@ -151,9 +151,9 @@ impl Call {
     }
 
     pub fn read(&self, databases: &Databases, body: &mut Whole<'_>) -> Result<Read> {
-        let admitted = databases.admission.admit(&self.target.name)?;
+        let admitted = databases.admission.reserve(&self.target.name)?;
         admitted
-            .check_window(|| self.target.moment.is_some() || self.may_be_in_transaction(body))?;
+            .check(self.target.moment.is_none(), || self.may_be_in_transaction(databases, body))?;
         let mut held = databases.admission.hold(&*self.target.name);
         held.grow(body.bytes())?;
         let parsed = match body {
@@ -163,14 +163,17 @@ impl Call {
         Read::new(admitted, held, parsed)
     }
 
-    fn may_be_in_transaction(&self, body: &Whole<'_>) -> bool {
-        self.target.mark.is_some() || matches!(body, Whole::Json(json) if has_baton(json))
+    fn may_be_in_transaction(&self, databases: &Databases, body: &Whole<'_>) -> bool {
+        let Whole::Json(json) = body else { return false };
+        self.target.mark.is_some() || is_in_transaction(json, &databases.batons, || self.binding())
     }
 
     async fn read_arriving(&self, databases: &Databases, body: &mut RequestBody) -> Result<Read> {
-        let admitted = databases.admission.admit(&self.target.name)?;
+        let admitted = databases.admission.reserve(&self.target.name)?;
         let mut held = databases.admission.hold(&*self.target.name);
         let json = body.read(&mut held).await?;
+        let is_in_transaction = || self.may_be_in_transaction(databases, &Whole::Json(&json));
+        admitted.check(self.target.moment.is_none(), is_in_transaction)?;
         if json.len() < HEAVY_BYTES {
             return Read::new(admitted, held, self.parse(databases, &json)?);
         }
