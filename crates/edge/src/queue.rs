@@ -18,7 +18,10 @@ use tidewater_model::sql::Access;
 use tidewater_model::{GroupId, NodeId};
 
 /// So many calls leave the queue before it is asked again whether their quotas have room.
-const CALLS_IN_A_STEP: usize = 12;
+const CALLS_IN_A_STEP: usize = 16;
+/// During an overload every burst is full, and a light database's request passes through a dozen. So each
+/// takes only a part of its calls. That halves such a wait, and costs an eighth of the calls that are run.
+const PARTS_OF_A_BURST: usize = 3;
 const FORGET_EVERY: Duration = Duration::from_secs(1);
 
 type Queued = (CallId, NodeId, GroupId, GroupCall);
@@ -114,7 +117,9 @@ impl Core {
         for group in self.groups.values_mut() {
             group.home(&mut self.env).iter_mut().for_each(|home| home.serve_deferred());
         }
-        let (now, most, mut begun) = (self.env.now.steady, self.env.config.burst_calls, 0);
+        let parts = if self.queue.overload.is_on() { PARTS_OF_A_BURST } else { 1 };
+        let (now, most, mut begun) =
+            (self.env.now.steady, self.env.config.burst_calls.div_ceil(parts), 0);
         loop {
             let Queue { waiting, overload, .. } = &mut self.queue;
             let next = || waiting.pop(overload.is_on(), |it| has_quota(&mut self.groups, it, now));

@@ -106,7 +106,8 @@ impl Script<'_> {
             let settled = self.event + SETTLING..self.stage.timeline.now();
             let settled = self.stage.timeline.summary(settled, |edge| edge < EDGES);
             self.figures.insert("p99_after_3_s_ms", settled.p99_ms.into());
-            self.figures.insert("worst_second_p99_after_3_s_ms", settled.worst_second_p99_ms.into());
+            self.figures
+                .insert("worst_second_p99_after_3_s_ms", settled.worst_second_p99_ms.into());
         }
         // Requests of the second before were under way.
         let after = self.event - Duration::from_millis(1)..self.stage.timeline.now();

@@ -26,7 +26,9 @@ const LIGHT: usize = 2;
 impl Tidewater {
     pub(super) fn flood_all(&self, driver: &mut Driver<Self>) -> Result<(Measurement, Figures)> {
         let (load, databases) = (driver.load, driver.fleet.databases());
-        let ends = heavy_and_middling(&driver.fleet.weights(), 1.0 / FLOOD);
+        let [heavy, middling] = heavy_and_middling(&driver.fleet.weights(), 1.0 / FLOOD);
+        // In a small fleet none may be so light, and the lightest quarter stands in.
+        let ends = [heavy, middling.min(databases - databases / 4).max(heavy)];
         let kinds = (0..databases).map(|db| ends.iter().filter(|end| db >= **end).count() as u16);
         let stage = &Stage::of_kinds(self, kinds.collect(), LIGHT + 1, PATIENCE);
         let lasts = Duration::from_secs(load.time.as_secs().div_ceil(2));

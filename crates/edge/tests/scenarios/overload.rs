@@ -10,10 +10,10 @@ const LIGHT: DbId = DbId(11);
 const COUNT: &str = "SELECT count(*) FROM t";
 const INSERT: &str = "INSERT INTO t (body) VALUES (1)";
 
-/// Its leader begins two calls in each step of 5 ms.
+/// Its leader begins six calls in each step of 5 ms, or two during an overload.
 fn fleet() -> Fleet {
     let mut fleet =
-        Fleet::with(|config| (config.burst_calls, config.overload.flood_calls) = (2, 90));
+        Fleet::with(|config| (config.burst_calls, config.overload.flood_calls) = (6, 90));
     fleet.create(A, LIGHT);
     fleet
 }
@@ -25,7 +25,7 @@ fn queue(fleet: &mut Fleet, db: DbId, request: SqlRequest) -> CallId {
 /// Offers three times what the leader can run.
 fn flood(fleet: &mut Fleet, steps: usize, sql: &str) -> Vec<CallId> {
     let step = |_| {
-        let calls = [(); 6].map(|()| queue(fleet, DB, request(sql)));
+        let calls = [(); 18].map(|()| queue(fleet, DB, request(sql)));
         fleet.step();
         calls
     };
@@ -81,7 +81,7 @@ fn a_keyed_write_whose_repeat_is_shed_still_has_its_first_reply() {
 #[test]
 fn a_crowd_that_comes_at_once_is_served_to_the_last() {
     let mut fleet = fleet();
-    let calls = Vec::from_iter((0..600).map(|_| queue(&mut fleet, DB, request(COUNT))));
+    let calls = Vec::from_iter((0..1800).map(|_| queue(&mut fleet, DB, request(COUNT))));
     assert!(calls.into_iter().all(|call| fleet.reply(call).is_ok()));
 }
 
