@@ -26,6 +26,7 @@ CI_LISTS = HERE.parents[1] / "crates/tidewater/tests/cluster/cases"
 # The open bugs among the cases that CI leaves out, each with the text that it must fail with.
 OPEN_BUGS = {
     "cluster/stop_update_from_0_1_0_waits_for_a_drained_edge": "until it hears from us-east-1",
+    "overload/stop_region_stays_slow_long_after_a_burst_that_filled_its_queues": "after the burst",
     "overload/stop_transaction_behind_a_websockets_bulk_load_is_rolled_back": "tx FAILED",
     "homes/promise_clean_stop_rolls_back_a_chained_transaction": "got CONFLICT",
     "replicas/promise_leader_that_returns_after_being_declared_dead_fills_parted": "parted/ has",
