@@ -127,6 +127,9 @@ pub struct LakeConfig {
     /// How long a file stays once compaction has replaced it, and so how long a backup may take.
     pub grace_seconds: u64,
     pub cache: ByteSize,
+    /// How much of large files a node may keep on its own disk.
+    #[serde(skip_serializing_if = "is_usual_disk_cache")]
+    pub disk_cache: ByteSize,
     /// The memory that all queries, reads of the past and replies on one node share.
     pub query_memory: ByteSize,
     /// Every object is read and checked once in this time.
@@ -141,6 +144,12 @@ impl LakeConfig {
     pub fn erase_time(&self) -> Duration {
         Duration::from_secs(self.erase_seconds.get().into())
     }
+}
+
+const DISK_CACHE: ByteSize = ByteSize::gib(64);
+
+fn is_usual_disk_cache(size: &ByteSize) -> bool {
+    *size == DISK_CACHE
 }
 
 const WEEK_SECONDS: NonZeroU32 = NonZeroU32::new(7 * 24 * 60 * 60).expect("not zero");
@@ -201,6 +210,7 @@ impl Default for LakeConfig {
             shards: 8,
             grace_seconds: 90 * 60,
             cache: ByteSize::gib(1),
+            disk_cache: DISK_CACHE,
             query_memory: ByteSize::gib(2),
             scrub_seconds: WEEK_SECONDS,
             erase_seconds: WEEK_SECONDS,
