@@ -15,6 +15,7 @@ mod files;
 mod finalize;
 mod idle;
 mod inherited;
+mod kept_id;
 mod keys;
 pub mod layout;
 mod leases;
