@@ -70,7 +70,7 @@ pub struct Lake {
     options: Arc<Options>,
     compactor: Arc<compact::Compactor>,
     lost_parts: Arc<parts::LostParts>,
-    look_ups: Arc<doubts::LookUps>,
+    unsettled: tokio::sync::mpsc::Sender<doubts::Unsettled>,
     inherited: Arc<inherited::Findings>,
     stands_aside: Arc<AtomicBool>,
     region_of: Arc<std::sync::OnceLock<stale::RegionOf>>,
@@ -93,13 +93,14 @@ pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> La
     net.serve_in_parts(Service::Shipments, Service::Ship);
     let mut objects = Objects::new(store, options.config.cache.as_u64(), net.cluster());
     objects.canvass = Some(canvass::Canvass::new(net.clone(), options.folder.as_deref()));
+    let (unsettled, to_settle) = tokio::sync::mpsc::channel(doubts::MOST_WAITING);
     let lake = Lake {
         objects: Arc::new(objects),
         net,
         options: Arc::new(options),
         compactor: Arc::default(),
         lost_parts: Arc::default(),
-        look_ups: Arc::default(),
+        unsettled,
         inherited: Arc::default(),
         stands_aside: Arc::default(),
         region_of: Arc::default(),
@@ -108,6 +109,7 @@ pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> La
         stopped: CancellationToken::new(),
     };
     lake.spawn(node::run(lake.clone(), calls));
+    lake.spawn(doubts::run(lake.clone(), to_settle));
     if lake.options.automatic {
         lake.spawn(compact::run(lake.clone()));
     }

@@ -16,6 +16,7 @@ mod leases;
 mod long_jobs;
 mod planted;
 mod reshard;
+mod reshipped;
 mod retention;
 mod scrubbing;
 #[allow(dead_code, reason = "the benchmarks use the rest")]
