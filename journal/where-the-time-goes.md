@@ -120,7 +120,7 @@ Edges shipped those records again, and the lake [looks up](../crates/lake/src/do
 timed out, and the commonest function of Tidewater's there was decompression. The lake stayed so for six minutes after the traffic had ended. Twice we killed and restarted all of its nodes, and it
 fell back each time. This is probably the hang that [an earlier run](set-aside/peak.md#a-tenth) met after its store had filled. Edges went on serving.
 
-A lake node now runs eight look-ups at once, and drops one whose edge has given up. **That has not been tried against the stall,** which no test reproduces yet.
+A lake node now [tells most such records from memory, and shares the look-ups of the rest](shipped-again.md). That has been tried with 60 groups, and not at this size.
 
 ## What to do next
 

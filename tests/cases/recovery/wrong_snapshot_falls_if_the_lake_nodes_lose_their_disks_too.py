@@ -57,7 +57,9 @@ for mishap in lose, put_back:
         start(c, find(c, "lake"))
         dev(c, "heal")
         if until(lambda it=before: 0 < newest(c, "lake-1") < it, 20):  # type: ignore[misc]
-            finish(False, f"{mishap.__name__}: the newest fell from {before} to {newest(c, 'lake-1')}")
+            finish(
+                False, f"{mishap.__name__}: the newest fell from {before} to {newest(c, 'lake-1')}"
+            )
         store.meddle = take_puts
         assert until(lambda it=before: newest(c, "lake-1") > it, 60)  # type: ignore[misc]
 finish(True, "no snapshot fell")
