@@ -9,6 +9,7 @@ mod canvass;
 mod compact;
 mod copies;
 mod damage;
+mod disk_cache;
 mod doubts;
 mod erased;
 mod files;
@@ -25,6 +26,7 @@ mod newest;
 mod node;
 mod objects;
 mod options;
+mod originals;
 mod parity;
 mod parts;
 pub mod protocol;
@@ -50,7 +52,7 @@ pub use read::{
     Horizon, LiveRows, LoggedRecord, OwnSchemaRecord, Picked, RowGroup, Rows, Scan, Standing,
     Status, StoredRow, ValueRange, View,
 };
-pub use read::{Finding, Found, Window};
+pub use read::{COUNT_COLUMN, Finding, Found, Undecoded, Window, once_each};
 
 use object_store::ObjectStore;
 use objects::{Objects, Outcome};
@@ -92,6 +94,9 @@ pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> La
     let calls = net.serve_all(&[Service::Ship, Service::Lake]);
     net.serve_in_parts(Service::Shipments, Service::Ship);
     let mut objects = Objects::new(store, options.config.cache.as_u64(), net.cluster());
+    let disk_bytes = options.config.disk_cache.as_u64();
+    objects.cache.disk =
+        options.folder.clone().and_then(|it| disk_cache::DiskCache::new(it, disk_bytes));
     objects.canvass = Some(canvass::Canvass::new(net.clone(), options.folder.as_deref()));
     let (unsettled, to_settle) = tokio::sync::mpsc::channel(doubts::MOST_WAITING);
     let lake = Lake {

@@ -360,7 +360,9 @@ impl Lake {
         };
         let (written, bytes) =
             bundle(try_join_all(Vec::from_iter(files.into_iter().map(encode))).await?);
-        self.objects.put(&written[0].fresh.file.id.path(Some(first), Kind::Parquet), bytes).await?;
+        let path = written[0].fresh.file.id.path(Some(first), Kind::Parquet);
+        self.objects.put(&path, bytes.clone()).await?;
+        written.iter().for_each(|it| self.objects.cache.originals.keep(&it.fresh.file, &bytes));
         Ok(written)
     }
 }

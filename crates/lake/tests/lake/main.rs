@@ -19,6 +19,7 @@ mod reshard;
 mod reshipped;
 mod retention;
 mod scrubbing;
+mod spares;
 #[allow(dead_code, reason = "the benchmarks use the rest")]
 mod support;
 mod swaps;
