@@ -25,4 +25,4 @@ keeps no more originals. Scrubbing doesn't read spares. A large upgrade's parts 
 ## Compressing young layers less
 
 A profile of the lake under `tidewater bench --seed 7 --rate 4000 --databases 1500 --rows 200` had 18% of its samples in the search for matches of zstd's level 5, and about 5% in the rest of that compression. Only shared files
-use that level, and under load most are written again within a minute. Those whose rows are under two minutes old now get level 1. The rest of the profile is flat: copying has 7%, LZ4 4%, and nothing else over 2.5%.
+use that level, and under load most are written again within a minute. Those whose rows are under two minutes old now get level 1. What that gains has not been measured. The rest of the profile is flat: copying has 7%, LZ4 4%, and nothing else over 2.5%.

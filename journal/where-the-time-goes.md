@@ -124,11 +124,11 @@ A lake node now [tells most such records from memory, and shares the look-ups of
 
 ## What to do next
 
-1. Show with a test of many groups that the lake now recovers, and let its look-ups share one read of a file.
+1. Show at this size that the lake [now recovers](shipped-again.md).
 2. Keep the catalog's group, or at least its calls, out of the way of an app's load.
 3. Give a region's edges and app servers a database's leader in one step. Several loops on an edge would also make large regions smaller.
 4. Refuse sooner at a full edge, so that its requests don't hold a client's room.
-5. Probe stores side by side, and pass over unfinished creates once and not once for each group.
+5. Pass over unfinished creates once and not once for each group.
 
 We did not find the highest rate that this cluster carries, as the stopped lake used up the time. Next time, climb from half of the peak, warm the app servers, and give the stores their own machines.
 
