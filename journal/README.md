@@ -46,6 +46,7 @@ bug, named after its symptom.
 - [A reseed merges the two catalogs](merging-catalogs.md)
 - [Comparing a home with the lake, and mending the lake](verifying-the-lake.md)
 - [Whole copies, and keys in the feed](whole-copies.md)
+- [Forks that go as pages](forks-as-pages.md)
 - [Each change's cause](causes.md)
 
 ## SQL and schemas
@@ -62,6 +63,7 @@ bug, named after its symptom.
 - [Round trips in a release](publishing.md)
 - [What a stream of releases costs an edge](releases.md)
 - [Upgrades that cost the same at any width](upgrade-shortcuts.md)
+- [Sparing dormant databases](dormant-databases.md)
 - [A release under a real app's load](releases-under-load.md)
 - [Upgrading a database that doesn't fit in memory](large-upgrades.md)
 - [Older clients keep their collations, conflict targets and cascades](old-clients.md)

@@ -12,8 +12,10 @@
 - **Data that it reached:** A home has no record of whose an entry is, so it deletes none. Its examination deletes every row whose triggers keep the index, on a draft
   that it throws away, and looks at what is left (`keys/suspect_indexes.rs`). That needs no reading of the triggers, and finds stale words under a rowid that was used again. If anything is left, clients that have the table
   can't read the index until one vouches for it. Firing the skipped triggers from the lake's history was the other design. It would corrupt a contentless index that was rebuilt since, and fails past retention.
-- **Still open:** A total, or any other plain table that such a trigger kept. What is left of it after the same deletes may be a starting balance or a timestamp, so the test would
-  refuse older clients' reads in every database of such an app.
+- **What no server can mend:** A total, or any other plain table that such a trigger kept. Under 0.4.1, a cascade leaves a count of 2 beside one note. In one database a client then
+  runs `SET notes = notes - 1`, and in another `SET notes = 1`. Had the trigger fired, they would hold 0 and 1. But 0.4.1 recorded rows and no SQL, so both have the same rows and records
+  (`promise_total_that_0_4_1_left`, which needs that release's binary). Nor can a home refuse only the stale ones: a count of 2 beside one note is sound if it began at 1, and the history that tells them apart
+  ends at retention. So the index's test would refuse older clients' reads in sound databases. `schema status` names such tables instead, and the manual has a query for the databases.
 - **Tried and undone:** Writers that lack the table got those of its triggers that write only virtual tables, use no view and have no `RAISE`.
   A second tester, also a model, found two worse bugs in that. If a successor table keeps the index by now, the old trigger took live rows out of
   searches. If the release emptied a contentless index, its `'delete'` failed the newest version's deletes of a parent as corrupt.

@@ -13,6 +13,7 @@ mod cpu;
 mod distant_store;
 mod files;
 pub mod fleet;
+mod forks;
 mod hrana;
 mod http;
 mod listeners;
@@ -28,7 +29,8 @@ mod postgres_servers;
 mod postgres_values;
 mod restores;
 pub mod rows;
-pub mod table;
+pub mod sweeps;
+mod table;
 mod tidewater;
 mod traffic;
 mod versions;
@@ -179,6 +181,12 @@ pub struct Options {
     #[arg(long, value_name = "ROWS", conflicts_with_all = ["url", "rate", "against", "paths"])]
     #[arg(value_parser = value_parser!(u64).range(1..=10_000_000))]
     restore: Option<u64>,
+    /// Time a fork of a workspace of this size instead
+    #[arg(long, value_name = "MB", conflicts_with_all = ["url", "rate", "against", "paths", "restore"])]
+    #[arg(value_parser = value_parser!(u64).range(1..=8000))]
+    fork: Option<u64>,
+    #[command(flatten)]
+    sweep: sweeps::Choice,
     #[command(flatten)]
     compare: compare::Choice,
     #[command(flatten)]
@@ -231,6 +239,12 @@ struct Comparison {
 pub fn run(options: &Options) -> Result<ExitCode> {
     if let Some(deleted) = options.restore {
         return restores::run(options, deleted);
+    }
+    if let Some(megabytes) = options.fork {
+        return forks::run(options, megabytes);
+    }
+    if let Some(databases) = options.sweep.sweep {
+        return sweeps::run(options, databases);
     }
     if let Some(versions) = options.versions.versions {
         return versions::run(options, versions);

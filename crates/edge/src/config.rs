@@ -35,6 +35,8 @@ pub struct Config {
     pub chunk_bytes: usize,
     /// An upgrade that changes more than this goes through scratch files, and rewrites its database.
     pub upgrade_bytes: usize,
+    /// After this long with no write, the sweep may spare a database.
+    pub dormant_after: Duration,
     /// The size of one message of a move or a copy, of one shipment, and of one spool file.
     pub parcel_bytes: usize,
     /// What the node's moves may always send. Its groups share that, and send more if it makes no queue.
@@ -71,6 +73,7 @@ impl Config {
             held_log_bytes: 16 << 30,
             chunk_bytes: 256 << 10,
             upgrade_bytes: limits::TRANSACTION_BYTES,
+            dormant_after: Duration::from_hours(1),
             parcel_bytes: 1 << 20,
             move_bytes_per_second: 64 << 20,
             ship_every: Duration::from_millis(200),

@@ -32,6 +32,7 @@ pub(crate) struct Shared {
     pub side: Side,
     pub own_tables: KnownOwnTables,
     pub releases: Releases,
+    pub roots: crate::emptiness::KnownRoots,
     pub warmed: WarmedSchemas,
 }
 
@@ -146,7 +147,7 @@ impl Engine {
     /// its own, which otherwise stay until the pool is full.
     pub fn close_unused(&self) {
         self.0.pool.close_unused();
-        self.0.releases.clear();
+        self.0.releases.forget_some();
     }
 
     /// Runs a request whose session has no open transaction.

@@ -78,6 +78,23 @@ impl Header {
         page
     }
 
+    /// For the same database with only a main file, of so many pages.
+    pub fn with_main_file(&self, main_pages: u32) -> Self {
+        let (has_own_schema, side_pages, extents, side_keys_until) = Default::default();
+        let (kept_pages, kept_extents, kept_roots) = Default::default();
+        Self {
+            main_pages,
+            has_own_schema,
+            side_pages,
+            extents,
+            side_keys_until,
+            kept_pages,
+            kept_extents,
+            kept_roots,
+            ..self.clone()
+        }
+    }
+
     pub fn pages_in(&self, file: File) -> u32 {
         match file {
             File::Main => self.main_pages,

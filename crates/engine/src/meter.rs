@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use tidewater_model::{Code, Error, Version, limits};
 
 /// Work is counted in steps of SQLite's virtual machine, which take some 20 ns each.
-const INLINE_STEPS: u64 = 50_000;
+pub const INLINE_STEPS: u64 = 50_000;
 pub const STATEMENT_STEPS: u64 = 100;
 pub const PAGE_STEPS: u64 = 40;
 pub const BYTES_TO_A_STEP: usize = 8;

@@ -50,7 +50,7 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
         }
         let stored = host.draft.borrow().header.version;
         rules.upgrade = newest.filter(|newest| *newest > stored);
-        let lens = lens(app, stored, request.version, rules.upgrade)?;
+        let lens = lens(host, app, request.version, rules.upgrade)?;
         refuse_writes_if_retired(app, request.version, &mut rules);
         if keeps_reply && !matches!(rules.writes, Writes::Refused(_)) {
             claim_write_lock(&rules)?;
@@ -148,7 +148,7 @@ pub fn open_ahead(
     let all_rules = [(); OPENED_AHEAD].map(|()| rules(&request, &context));
     Host::serve(context, |host| {
         commands::admit(&host.meter, &request)?;
-        let lens = lens(app, host.draft.borrow().header.version, Some(client), None)?;
+        let lens = lens(host, app, Some(client), None)?;
         let mut opened = Vec::new();
         for rules in all_rules {
             let mut connection = Work::LoadingSchema(host.db).run(|| {
@@ -221,8 +221,8 @@ fn rules(request: &SqlRequest, context: &Context<'_>) -> Rules {
 }
 
 fn lens(
+    host: &Host<'_>,
     app: Option<&App>,
-    stored: Version,
     asked: Option<Version>,
     upgrade: Option<Version>,
 ) -> Result<Option<Arc<Lens>>, Stop> {
@@ -231,15 +231,21 @@ fn lens(
             "this database has no app, so it has no schema versions: leave the version out";
         return asked.map_or(Ok(None), |_| Err(Code::NotFound.error(message).into()));
     };
+    let stored = host.draft.borrow().header.version;
+    let lens = |client| match app.known_lens(stored, client) {
+        Some(known) => Ok(Some(known)),
+        // That takes milliseconds for a wide schema.
+        None if host.meter.is_inline() && client <= stored => Err(Stop::OverBudget),
+        None => Ok(Some(app.past_lens(stored, client)?)),
+    };
     // A database that can't reach any live version still answers reads at its own.
     if asked == Some(stored) && stored < app.oldest_live() {
-        return upgrade
-            .map_or_else(|| Ok(Some(app.lens(stored, None)?)), |to| Err(Stop::NeedsUpgrade(to)));
+        return upgrade.map_or_else(|| lens(stored), |to| Err(Stop::NeedsUpgrade(to)));
     }
     asked.map_or(Ok(()), |asked| app.admit(asked))?;
     match upgrade {
         Some(newest) if asked.is_none_or(|asked| asked > stored) => Err(Stop::NeedsUpgrade(newest)),
-        _ => Ok(Some(app.lens(stored, asked)?)),
+        _ => lens(asked.unwrap_or(stored)),
     }
 }
 

@@ -92,6 +92,8 @@ pub struct EdgeConfig {
     pub idempotency_key_seconds: u32,
     /// How long a member may stay down before a spare replaces it.
     pub replace_after_seconds: u64,
+    /// After this long with no write, a database is not swept for a release that bears on none of its rows.
+    pub dormant_seconds: u64,
     /// The most threads that may serve requests, or one for each core. They wake as the load needs.
     pub threads: Option<u16>,
 }
@@ -111,6 +113,7 @@ impl Default for EdgeConfig {
             query_memory: ByteSize::gib(1),
             idempotency_key_seconds: limits::IDEMPOTENCY_KEY_LIFE.as_secs() as u32,
             replace_after_seconds: 60,
+            dormant_seconds: 3600,
             threads: None,
         }
     }

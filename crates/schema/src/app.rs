@@ -1,6 +1,6 @@
 //! All the versions of one app, and which of them a client may speak.
 
-use crate::effects::Effects;
+use crate::effects::{Effects, KnownStakes};
 use crate::flaws::Flaws;
 use crate::following::has_other_formulas;
 use crate::keys::{ForeignKey, SuspectIndex};
@@ -50,6 +50,7 @@ struct Versions {
     flaws: Arc<OnceLock<Flaws>>,
     /// The answers of [`App::effects`].
     effects: Mutex<BTreeMap<Version, Arc<Effects>>>,
+    stakes: Mutex<KnownStakes>,
     /// The foreign keys that each version is the last to have.
     last_keys: Mutex<LastKeys>,
     /// The indexes that each version drops a keeping trigger of.
@@ -85,6 +86,7 @@ impl Clone for Versions {
             withdrawn: self.withdrawn.clone(),
             lenses: Mutex::new(self.lenses.lock().clone()),
             flaws: self.flaws.clone(),
+            stakes: Mutex::new(self.stakes.lock().lasting()),
             last_keys: Mutex::new(self.last_keys.lock().clone()),
             suspects: Mutex::new(self.suspects.lock().clone()),
             last_triggers: Mutex::new(self.last_triggers.lock().clone()),
@@ -398,6 +400,10 @@ impl App {
         self.0.effects.lock()
     }
 
+    pub(crate) fn known_stakes(&self) -> MutexGuard<'_, KnownStakes> {
+        self.0.stakes.lock()
+    }
+
     pub(crate) fn known_last_keys(&self) -> MutexGuard<'_, LastKeys> {
         self.0.last_keys.lock()
     }
@@ -475,10 +481,15 @@ impl App {
         self.past_lens(stored, asked.unwrap_or(stored))
     }
 
+    /// That of [`App::past_lens`], if it has been built. That takes milliseconds.
+    pub fn known_lens(&self, stored: Version, client: Version) -> Option<Arc<Lens>> {
+        self.0.lenses.lock().get(&(stored, client)).cloned()
+    }
+
     /// Like [`App::lens`], for any version that was live when `stored` was the newest.
     pub fn past_lens(&self, stored: Version, client: Version) -> Result<Arc<Lens>> {
-        if let Some(lens) = self.0.lenses.lock().get(&(stored, client)) {
-            return Ok(lens.clone());
+        if let Some(lens) = self.known_lens(stored, client) {
+            return Ok(lens);
         }
         let lens = Arc::new(self.build_lens(stored, client)?);
         crate::sql::effort::end_if_stopped();

@@ -71,6 +71,11 @@ impl Home<'_> {
                 }
             }
             GroupCall::Complete(db, copy) => self.complete_copy(*db, copy),
+            GroupCall::Fill(fill) => match self.unless_ready_for(fill) {
+                Ok(None) => return self.fill_copy(fill.clone(), call),
+                Ok(Some(need)) => Ok(need),
+                Err(refusal) => Err(refusal),
+            },
             GroupCall::Abandon(db) => self.abandon_copy(*db),
             GroupCall::Delete(db) => {
                 match self.replica.state.gone.get(db).and_then(|gone| gone.last_lsn) {

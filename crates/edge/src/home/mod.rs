@@ -26,6 +26,7 @@ mod slow;
 mod sql;
 mod stages;
 mod status;
+mod sweeping;
 mod transactions;
 mod trial;
 mod turns;

@@ -252,6 +252,7 @@ fn config(net: &Net) -> io::Result<Config> {
         lease: Some(cluster.lease),
         buffer_bytes: cluster.edge.buffer.as_u64(),
         upgrade_bytes: cluster.edge.rewrite_above_bytes(),
+        dormant_after: Duration::from_secs(cluster.edge.dormant_seconds),
         page_cache_bytes: cluster.edge.page_cache.as_u64(),
         idempotency_key_life: Duration::from_secs(cluster.edge.idempotency_key_seconds.into()),
         ..Config::new(node.id, &node.region, rand::random())

@@ -10,7 +10,7 @@ mod upkeep;
 pub use dropped::{Dropped, DroppedKey, may_drop};
 pub use foreign::{ForeignKey, OnDelete};
 pub use loose::{Fate, Fates, LooseKey};
-pub use suspect_indexes::{KEEPS_INDEXES_UP, SuspectIndex, SuspectIndexes};
+pub use suspect_indexes::{KEEPS_INDEXES_UP, SuspectIndex, SuspectIndexes, SuspectTotal};
 pub use unique::UniqueKey;
 pub use upkeep::Upkeep;
 

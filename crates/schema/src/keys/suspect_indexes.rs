@@ -1,10 +1,11 @@
-//! The search indexes in which 0.4.1 or earlier may have left the entries of deleted rows.
+//! The search indexes in which 0.4.1 or earlier may have left the entries of deleted rows, and the totals that may still count them.
 //!
 //! Those versions published drops whose [upkeep](super::upkeep) a cascade then skipped. Nothing records whose
 //! an entry is, since any client may write an index itself. So no entry is ever taken out here. A home only
 //! finds out whether its rows account for all of them.
 
 use super::may_drop;
+use super::upkeep::Upkeep;
 use crate::effects::Write;
 use crate::names::Names;
 use crate::sql::{mentions, quote};
@@ -30,6 +31,16 @@ pub struct SuspectIndex {
     emptied: Option<ColumnId>,
 }
 
+/// An ordinary table that a dropped table's trigger keeps. No server can tell what it should hold.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+pub struct SuspectTotal {
+    /// The release that dropped the table.
+    version: Version,
+    dropped: String,
+    parent: String,
+    table: String,
+}
+
 /// Those of a database at one version.
 #[derive(Debug, Default)]
 pub struct SuspectIndexes {
@@ -45,10 +56,7 @@ impl App {
         let Some(oldest_live) = self.stored(stored).map(|it| it.oldest_live) else {
             return Ok(found);
         };
-        // A withdrawal brings the table back for good, beside the entries that were left meanwhile.
-        let withdrawn = self.withdrawn().map(|run| run.start);
-        let withdrawn = withdrawn.filter(|it| self.first() < *it && *it <= oldest_live);
-        for release in withdrawn.chain((oldest_live.0 + 1..=stored.0).map(Version)) {
+        for release in self.felt_releases(oldest_live, stored) {
             for index in self.suspects_of(release)?.iter() {
                 let mut live = self.between(oldest_live, stored);
                 if let Some(client) = live.rfind(|it| it.schema.table(index.table).is_some()) {
@@ -59,12 +67,65 @@ impl App {
         }
         if !found.all.is_empty() {
             // Nor was a later migration kept from cascading, until the update was finalized.
-            let is_unguarded = |it: &Version| {
-                let under = self.version(*it).map(|it| published_under(&it));
-                under.is_some_and(|it| it.is_ok_and(|it| it < KEEPS_INDEXES_UP))
-            };
             let later = Vec::from_iter((found.since.0 + 1..=stored.0).map(Version));
-            found.since.0 += later.partition_point(is_unguarded) as u32;
+            found.since.0 += later.partition_point(|it| self.is_unguarded(*it)) as u32;
+        }
+        Ok(found)
+    }
+
+    /// Those that a live version still reads beside their dropped table.
+    pub fn suspect_totals(&self) -> Result<BTreeSet<SuspectTotal>> {
+        let releases = self.felt_releases(self.oldest_live(), self.newest());
+        let drops = releases.filter(|it| self.may_drop_beside_clients(*it));
+        let mut found = BTreeSet::new();
+        for version in drops.take_while(|it| self.is_unguarded(*it)) {
+            for (upkeep, is_index) in self.upkeep_left_by(version)? {
+                let mut live = self.between(self.oldest_live(), self.newest());
+                if !is_index && live.any(|it| it.schema.table(upkeep.key.child).is_some()) {
+                    let Upkeep { table: dropped, parent, kept: table, .. } = upkeep;
+                    found.insert(SuspectTotal { version, dropped, parent, table });
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// Those whose drops a live version may feel. A withdrawal brings a table back for good, beside
+    /// what was left meanwhile.
+    fn felt_releases(
+        &self,
+        oldest_live: Version,
+        stored: Version,
+    ) -> impl Iterator<Item = Version> {
+        let withdrawn = self.withdrawn().map(|run| run.start);
+        let withdrawn = withdrawn.filter(move |it| self.first() < *it && *it <= oldest_live);
+        withdrawn.chain((oldest_live.0 + 1..=stored.0).map(Version))
+    }
+
+    fn is_unguarded(&self, release: Version) -> bool {
+        let under = self.version(release).map(|it| published_under(&it));
+        under.is_some_and(|it| it.is_ok_and(|it| it < KEEPS_INDEXES_UP))
+    }
+
+    fn may_drop_beside_clients(&self, release: Version) -> bool {
+        self.stored(release)
+            .is_some_and(|it| !it.withdraws && it.oldest_live < release && may_drop(it))
+    }
+
+    /// Each says whether it keeps a virtual table.
+    fn upkeep_left_by(&self, release: Version) -> Result<Vec<(Upkeep, bool)>> {
+        let mut found = Vec::new();
+        if self.may_drop_beside_clients(release)
+            && let Some((last, next)) =
+                self.version(Version(release.0 - 1)).zip(self.version(release))
+        {
+            for upkeep in self.skipped_upkeep([&last, &next])? {
+                if !self.is_taken_over(&upkeep, &next.schema)? {
+                    let is_index = VirtualTable::named(&next.schema, &upkeep.kept).is_some();
+                    found.push((upkeep, is_index));
+                }
+            }
+            crate::sql::effort::end_if_stopped();
         }
         Ok(found)
     }
@@ -73,28 +134,13 @@ impl App {
         if let Some(known) = self.known_suspects().get(&release) {
             return Ok(known.clone());
         }
-        let (last, mut found) = (Version(release.0 - 1), Vec::new());
-        let is_beside_its_clients =
-            self.stored(release).is_some_and(|it| !it.withdraws && it.oldest_live <= last);
-        if is_beside_its_clients
-            && self.stored(release).is_some_and(|it| may_drop(it))
-            && let Some((last, next)) = self.version(last).zip(self.version(release))
-        {
-            for upkeep in self.skipped_upkeep([&last, &next])? {
-                if VirtualTable::named(&next.schema, &upkeep.kept).is_some()
-                    && !self.is_taken_over(&upkeep, &next.schema)?
-                {
-                    let emptied = (!upkeep.deletes).then(|| upkeep.key.columns[0]);
-                    found.push(SuspectIndex {
-                        name: upkeep.kept,
-                        table: upkeep.key.child,
-                        emptied,
-                    });
-                }
-            }
-            crate::sql::effort::end_if_stopped();
-        }
-        Ok(self.known_suspects().entry(release).or_insert(found.into()).clone())
+        let indexes = self.upkeep_left_by(release)?.into_iter().filter(|it| it.1);
+        let found = indexes.map(|(upkeep, _)| SuspectIndex {
+            emptied: (!upkeep.deletes).then(|| upkeep.key.columns[0]),
+            name: upkeep.kept,
+            table: upkeep.key.child,
+        });
+        Ok(self.known_suspects().entry(release).or_insert(found.collect()).clone())
     }
 }
 

@@ -424,5 +424,8 @@ impl Lens {
 }
 
 fn contains(sql: &str, word: &str) -> bool {
-    sql.as_bytes().windows(word.len()).any(|part| part.eq_ignore_ascii_case(word.as_bytes()))
+    let (sql, word) = (sql.as_bytes(), word.as_bytes());
+    let mut starts =
+        memchr::memchr2_iter(word[0].to_ascii_lowercase(), word[0].to_ascii_uppercase(), sql);
+    starts.any(|at| sql.get(at..at + word.len()).is_some_and(|it| it.eq_ignore_ascii_case(word)))
 }

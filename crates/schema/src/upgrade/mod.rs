@@ -51,7 +51,7 @@ pub(crate) use repeatable::may_read_clock;
 use reshape::{Numbering, ReshapeOptions};
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{Connection, ErrorCode};
-pub use shortcut::{Part, Route, Shortcut};
+pub use shortcut::{Lender, Part, Route, Shortcut, WrittenRows};
 pub use stale_indexes::with_suspect_indexes;
 use std::borrow::Cow;
 use std::collections::HashMap;

@@ -83,7 +83,7 @@ cases! {
     wrong_before_and_after_triggers_fall_out_of_step_beside_a_converted_column,
     wrong_before_insert_trigger_never_learns_a_converted_value,
     wrong_cascade_outdates_the_index_of_a_table_that_0_4_1_dropped,
-    wrong_cascade_under_0_4_1_left_a_total_too_high fails with "the total is 2",
+    promise_status_names_a_total_that_0_4_1_may_have_left_stale,
     wrong_cascade_under_0_4_1_left_deleted_rows_in_a_search,
     wrong_cascade_stores_a_retyped_key_unconverted,
     wrong_drop_table_hands_children_to_later_rows,
