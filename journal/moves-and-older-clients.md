@@ -94,8 +94,8 @@ version before a copy took a backfill for a repair.
 Each of these had been mended twice, and a third tester, also a model, broke each again. So we removed them.
 
 **That a later copy makes an earlier one a repair.** `UPDATE jobs SET title = 'free' WHERE price = 0` and then a conversion of `price` has the same effects as a backfill of `cents` and
-then an archive of `price`. Excusing the first only if triggers keep the later copy up, or only if that is in the same table, would each leave a narrower hole. Now every copy counts. The price is
-one `--abandon-writes` for a sound conversion of a column that an old repair read, as a plain drop already had. That option gives up all of the column's copies, so the refusal now names each one that lacks writes.
+then an archive of `price`. Excusing the first only if triggers keep the later copy up, or only if that is in the same table, would each leave a narrower hole. Now every copy counts, whatever follows it,
+and [what is no copy](#what-is-no-copy) goes by its own statement alone. `--abandon-writes` gives up all of the column's copies, so the refusal now names each one that lacks writes.
 
 **That the row in the table is still `NEW`.** A subquery has no collation, and finds nothing once an earlier trigger's cascade has deleted the row. A search of the triggers' text for what might change the row
 could never see a database's own tables. Now SQLite reads the row once, straight after the converting triggers, into a copy of the registers that hold `NEW` (`sqlite/src/converted_rows.rs`). The triggers' text is
@@ -111,6 +111,14 @@ A `BEFORE INSERT` trigger that names the converted column can't be given its val
 where the converting trigger's own `UPDATE OF` doesn't say which updates convert. We had taken those columns from the names in its body, where a lookup's `techs.name` passed for `jobs.name`.
 
 **That triggers in both directions keep two tables in step.** See [the withdrawal's entry](bugs/withdrawal-gives-children-to-other-rows.md).
+
+## What is no copy
+
+A fourth tester, also a model, tried 36 ordinary histories, and found about ten that 0.4.1 published and we refused. A drop loses its column's values on purpose, so a refusal is only right where a copy
+takes the original's place. `effects/consulting.rs` and `App::is_backup` now leave out repairs, summaries and backups, by rules that the manual states. Copying again no longer casts doubt on the clients of the first copy.
+
+These rules draw a line where effects alone draw none. Folding a flag into an older column in one release, and dropping the flag in a later one, looks exactly like a repair, and is now published. So is collapsing a table into its sums.
+Adding a column, filling it in a later release with no triggers, and then dropping the original is still refused, even if the clients wrote both. Nothing shows that they did.
 
 ## What stays open
 

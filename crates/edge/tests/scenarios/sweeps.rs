@@ -31,7 +31,7 @@ fn a_dormant_database_gets_no_record_until_a_release_or_a_request_needs_one() {
     assert_eq!(swept(&mut fleet), (2, false));
 
     fleet.wait(8.0);
-    let position = fleet.position(A, DORMANT);
+    let records = fleet.lake.records[&DORMANT].len();
     for n in 0..5 {
         let sql = format!("ALTER TABLE u ADD c{n} DEFAULT {n}; UPDATE u SET a = c{n}");
         publish(&mut fleet, &mut versions, &sql, false);
@@ -40,7 +40,7 @@ fn a_dormant_database_gets_no_record_until_a_release_or_a_request_needs_one() {
     fleet.restart_group(A);
     fleet.leader(A);
     assert_eq!(swept(&mut fleet), (2, true));
-    assert_eq!(fleet.position(A, DORMANT), position);
+    assert_eq!(fleet.lake.records[&DORMANT].len(), records);
 
     publish(&mut fleet, &mut versions, "UPDATE t SET n = n + 1", false);
     assert_eq!(swept(&mut fleet), (8, false));

@@ -255,10 +255,8 @@ fn a_database_has_no_stake_in_a_release_only_if_that_changes_and_tests_none_of_i
     for (sql, is_spared) in [
         ("UPDATE other_0 SET due = 1", true),
         ("DELETE FROM other_0; ALTER TABLE other_1 ADD n NOT NULL DEFAULT 4", true),
-        (
-            "CREATE UNIQUE INDEX one ON other_0(title); ALTER TABLE u ADD b; CREATE INDEX i ON t(id, n)",
-            true,
-        ),
+        ("CREATE UNIQUE INDEX one ON other_0(title)", true),
+        ("ALTER TABLE u ADD b; CREATE INDEX i ON t(id, n)", true),
         ("CREATE TABLE x(a); UPDATE x SET a = 1", true),
         ("UPDATE u SET a = 1 WHERE 0", false),
         ("UPDATE other_0 SET due = (SELECT max(a) FROM u)", false),

@@ -5,6 +5,7 @@
 
 mod access;
 mod compiling;
+mod consulting;
 mod defaults;
 mod flow;
 mod formulas;

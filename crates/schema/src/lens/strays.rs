@@ -25,6 +25,8 @@ pub struct Stray {
     pub with_table: bool,
     /// A column of the copy that the write doesn't reach.
     pub heir: Place,
+    /// Whether the copy made its table's rows.
+    pub has_rows: bool,
 }
 
 impl Stray {
@@ -41,7 +43,8 @@ impl Stray {
         versions @ [newest, client]: [&AppVersion; 2],
         moves: Vec<Departure>,
     ) -> Result<Vec<(Version, Self)>> {
-        let (moves, mut strays) = (unabandoned(app, versions, moves)?, Vec::new());
+        let moves = app.without_known_copies(unabandoned(app, versions, moves)?, client)?;
+        let mut strays = Vec::new();
         let copies = moves.iter().flat_map(|it| it.heirs.values());
         let copied_in = BTreeSet::from_iter(copies.map(|it| it.copied_in));
         let Some(first) = copied_in.first() else { return Ok(strays) };
@@ -97,12 +100,13 @@ impl Stray {
                     of_table.flat_map(|it| it.heirs.keys()).any(|it| access.writes(it.0));
                 heirs.keys().next().copied().filter(|_| !is_passed_on)
             });
-            for (write, heirs) in [inserted, updated, (Write::Delete, Vec::from_iter(deleted))] {
-                strays.extend(heirs.into_iter().map(|heir| Self {
+            for (write, missed) in [inserted, updated, (Write::Delete, Vec::from_iter(deleted))] {
+                strays.extend(missed.into_iter().map(|heir| Self {
                     from: *from,
                     write,
                     with_table: *with_table,
                     heir,
+                    has_rows: heirs[&heir].has_rows,
                 }));
             }
         }

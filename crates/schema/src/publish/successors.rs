@@ -115,7 +115,7 @@ impl Objections {
 }
 
 fn copy_of(stray: &Stray, version: &AppVersion) -> Option<String> {
-    name_of(&version.schema, stray.heir, stray.heir.0 != stray.from.0)
+    name_of(&version.schema, stray.heir, stray.has_rows)
 }
 
 /// The retired versions that were live beside a release which read one of these columns. What their clients
@@ -137,11 +137,22 @@ fn retired_since_a_copy(app: &App, vacated: &[Vacated]) -> Result<Vec<Arc<AppVer
 
 fn gap(client: &AppVersion, version: Version, stray: &Stray, copy: &str) -> Mistake {
     let name = name_of(&client.schema, stray.from, stray.with_table).unwrap_or_default();
+    let again = |how| {
+        format!(
+            "Copy every row again in this file, {how}. That overwrites what newer clients wrote only to the copy"
+        )
+    };
+    let advice = match stray.has_rows {
+        false => again("by an UPDATE with no WHERE that doesn't read the copy"),
+        true if client.schema.table(stray.heir.0).is_none() => {
+            again("after a DELETE of all the copy's rows")
+        }
+        // That table may have rows of its own.
+        true => "Bring it up to date in this file".into(),
+    };
     Mistake::new(format!(
         "{copy}, the copy of {name}, may lack writes of version {}, since version {version} had no \
-         trigger to pass on its {}s. Copy every row again in this file, by an UPDATE with no WHERE \
-         that doesn't read the copy, or after a DELETE of all the copy's rows. That overwrites what \
-         newer clients wrote only to the copy. If the copy is up to date, or those writes don't \
+         trigger to pass on its {}s. {advice}. If the copy is up to date, or those writes don't \
          matter, publish with --abandon-writes {name}",
         client.version,
         stray.write.keyword().to_ascii_lowercase()

@@ -560,13 +560,76 @@ fn a_withdrawn_release_without_the_triggers_leaves_a_gap() {
 fn what_an_earlier_release_set_from_a_column_counts_beside_its_sound_conversion() {
     let mut fleet = Fleet::new(JOBS);
     fleet.sql(1, "INSERT INTO jobs(id, price) VALUES (1, 5)");
-    fleet.publish("UPDATE jobs SET title = 'free' WHERE price = 0");
+    fleet.publish("UPDATE jobs SET title = ifnull(title, price)");
     fleet.publish(&(CONVERT.to_owned() + &keeping_up("price", "cents", 100).concat()));
     let refusal = fleet.refusal(&contract("price", "cents"));
     assert!(refusal.contains("in jobs.title.") && !refusal.contains("jobs.cents"), "{refusal}");
     fleet.publish_abandoning(&contract("price", "cents"), "jobs.price");
     fleet.sql(1, "UPDATE jobs SET price = 9");
     assert_eq!(fleet.sql(4, "SELECT cents FROM jobs"), "900");
+}
+
+#[test]
+fn a_repair_a_summary_and_a_backup_are_no_copies() {
+    let count = |result: &str| {
+        format!(
+            "ALTER TABLE sites ADD n; UPDATE sites SET n = (SELECT {result} FROM jobs WHERE site = sites.id)"
+        )
+    };
+    let (repair, table) = ("UPDATE jobs SET title = 'free' WHERE price = 0", "DROP TABLE jobs");
+    let backup = "CREATE TABLE jobs_2026 AS SELECT * FROM jobs";
+    for (earlier, drop, is_move) in [
+        (repair, DROP, false),
+        ("UPDATE sites SET name = 'busy' WHERE id IN (SELECT site FROM jobs)", table, false),
+        (&count("count(*)"), table, false),
+        (&count("coalesce(sum(price), 0)"), DROP, false),
+        (backup, DROP, false),
+        ("", &format!("{backup}; {DROP}"), false),
+        ("", &format!("{repair}; {DROP}"), true),
+        ("ALTER TABLE jobs ADD state; UPDATE jobs SET state = 'free' WHERE price = 0", DROP, true),
+        ("UPDATE jobs SET title = price WHERE price > 0", DROP, true),
+        ("UPDATE jobs SET site = price; UPDATE jobs SET title = site WHERE price", DROP, true),
+        ("UPDATE jobs SET title = (SELECT sum(id * price) FROM leads)", DROP, true),
+        (&count("max(price)"), DROP, true),
+        (&count("group_concat(title)"), table, true),
+        (&count("count(*) * price"), DROP, true),
+        (backup, table, true),
+        (backup, &format!("ALTER TABLE jobs_2026 DROP title; {DROP}"), true),
+    ] {
+        let mut fleet = Fleet::new(JOBS);
+        fleet.publish(earlier);
+        let refusal = fleet.try_publish(drop, None).err().map(|it| it.cause);
+        let expected = is_move.then_some(true);
+        assert_eq!(
+            refusal.map(|it| it.contains("--abandon-writes")),
+            expected,
+            "{earlier}; {drop}"
+        );
+        if !is_move {
+            fleet.sql(1, "INSERT INTO jobs(price) VALUES (1)");
+        }
+    }
+}
+
+#[test]
+fn copying_again_casts_no_doubt_on_the_clients_of_the_first_copy() {
+    let mut fleet = Fleet::new(JOBS);
+    fleet.publish(CONVERT);
+    fleet.try_publish("UPDATE jobs SET cents = price * 100", Some(2)).unwrap();
+    fleet.try_publish(DROP, Some(4)).unwrap();
+}
+
+#[test]
+fn no_refusal_advises_emptying_a_table_that_has_rows_of_its_own() {
+    for (earlier, copy) in [
+        ("UPDATE jobs SET title = (SELECT title FROM leads WHERE id = jobs.id)", "jobs.title,"),
+        ("INSERT INTO jobs(title) SELECT title FROM leads", "jobs,"),
+    ] {
+        let mut fleet = Fleet::new(JOBS);
+        fleet.publish(earlier);
+        let refusal = fleet.try_publish("DROP TABLE leads", Some(3)).unwrap_err().cause;
+        assert!(refusal.contains(copy) && !refusal.contains("DELETE"), "{refusal}");
+    }
 }
 
 const BOTH_COLUMNS: &str = "

@@ -84,6 +84,8 @@ cases! {
     wrong_before_insert_trigger_never_learns_a_converted_value,
     wrong_cascade_outdates_the_index_of_a_table_that_0_4_1_dropped,
     promise_status_names_a_total_that_0_4_1_may_have_left_stale,
+    stop_drop_is_still_refused_after_a_release_has_copied_every_row_again,
+    wrong_refusal_advises_deleting_all_rows_of_a_table_that_only_has_a_counter,
     wrong_cascade_under_0_4_1_left_deleted_rows_in_a_search,
     wrong_cascade_stores_a_retyped_key_unconverted,
     wrong_drop_table_hands_children_to_later_rows,
