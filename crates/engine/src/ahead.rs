@@ -20,7 +20,10 @@ pub struct Ahead {
     is_allowed: Cell<bool>,
     branches: [Cell<u32>; BRANCHES],
     branches_read: Cell<usize>,
-    has_read_leaf: Cell<bool>,
+    /// The first that the statement has read, or had a stand-in for.
+    first_leaf: Cell<Option<u32>>,
+    /// Whether it has had one in the index that drives it. It then skips rows, so it would want the wrong ones.
+    has_skipped_rows: Cell<bool>,
     stand_ins: Cell<u8>,
 }
 
@@ -28,7 +31,7 @@ impl Ahead {
     /// `is_allowed` is only for a statement that writes nothing, and whose call can be made again.
     pub fn during<T>(&self, is_allowed: bool, statement: impl FnOnce() -> T) -> T {
         self.is_allowed.set(is_allowed);
-        self.has_read_leaf.set(false);
+        self.first_leaf.set(None);
         let result = statement();
         self.is_allowed.set(false);
         result
@@ -39,7 +42,7 @@ impl Ahead {
             let count = self.branches_read.replace(self.branches_read.get() + 1);
             self.branches[count % BRANCHES].set(number);
         } else if number > 0 {
-            self.has_read_leaf.set(true);
+            self.first_leaf.update(|first| first.or(Some(number)));
         }
     }
 
@@ -58,14 +61,18 @@ impl Ahead {
             Branch(&parent).place_of(number)
         })?;
         let (parent, mut leaf) = (Branch(&parent), Leaf::new(page));
+        let first_leaf = self.first_leaf.get();
+        let is_driving =
+            !parent.is_of_table() && first_leaf.is_some_and(|it| parent.place_of(it).is_some());
         match parent.is_of_table() {
+            _ if self.has_skipped_rows.replace(is_driving) && !is_driving => return None,
             true => leaf.add_rows(parent.rowids_under(place)?),
             // All that the statement will read depends on its first index.
-            false if !self.has_read_leaf.get() => return None,
+            false if first_leaf.is_none() => return None,
             false => leaf.add_key(parent.key_near(place)?),
         }
         self.stand_ins.update(|it| it + 1);
-        self.has_read_leaf.set(true);
+        self.first_leaf.set(first_leaf.or(Some(number)));
         Some(())
     }
 }
