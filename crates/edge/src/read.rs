@@ -10,6 +10,8 @@ use tidewater_replication::File;
 pub struct Read {
     pub(crate) id: ReadId,
     pub(crate) file: Arc<dyn File>,
+    /// Whether it had better go past the kernel's cache.
+    pub(crate) is_direct: bool,
 }
 
 /// What a [`Read`] hands back to [`Core::finish_read`](crate::Core::finish_read).

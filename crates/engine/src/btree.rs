@@ -30,6 +30,11 @@ pub fn is_branch(page: &Page) -> bool {
     matches!(page[0], INDEX_BRANCH | TABLE_BRANCH)
 }
 
+/// Whether a page with this first byte probably leads to others, and so serves more requests than one of rows.
+pub fn leads_to_rows(first_byte: u8) -> bool {
+    matches!(first_byte, INDEX_BRANCH | TABLE_BRANCH | INDEX_LEAF)
+}
+
 /// Zeroes the room between a page's list of cells and the cells, if it is a b-tree's.
 ///
 /// SQLite never reads those bytes, and leaves there whatever the page held before: a root that has split still

@@ -53,6 +53,7 @@ mod unreported;
 mod upgrade;
 mod warm_up;
 
+pub use btree::leads_to_rows;
 pub use client::Client;
 pub use context::{Budget, Context, PutOff, Writes};
 pub use copy::page_before_file;

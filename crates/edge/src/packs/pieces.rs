@@ -15,6 +15,7 @@ const LACKING_PIECES: usize = 16;
 const LACKING_BYTES: u32 = 48 << 10;
 /// The kernel reads whole blocks of this size.
 const DEVICE_BLOCK_BYTES: u32 = 4 << 10;
+const BLOCKS_TO_A_SAMPLE: u32 = 64;
 
 /// Some bytes of one pack.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -27,6 +28,11 @@ pub struct Span {
 impl Span {
     pub fn new(Place { pack, offset }: Place, bytes: u32) -> Self {
         Self { pack, offset, bytes }
+    }
+
+    /// Whether it is in the fixed sample of the packs that shows how much of them the kernel's cache would keep.
+    pub fn is_sampled(self) -> bool {
+        (self.pack ^ (self.offset / DEVICE_BLOCK_BYTES)).is_multiple_of(BLOCKS_TO_A_SAMPLE)
     }
 
     fn end(self) -> u32 {
@@ -61,10 +67,13 @@ pub struct Pieces {
     pub lacking: Vec<Span>,
     /// What the reader is likely to want with the first of those. The kernel is asked for all of it.
     pub(super) run: Span,
-    /// Whether not to look in the kernel's cache for a piece that isn't held.
+    /// Whether not to look in the kernel's cache for a piece that isn't held, unless it is sampled.
     pub skips_kernel: bool,
-    /// How often the kernel has had one.
+    /// How often the kernel has had one, and whether it has lacked one.
     pub kernel_hits: u32,
+    pub kernel_has_missed: bool,
+    /// Whether it had the first that was [sampled](Span::is_sampled).
+    pub sample: Option<bool>,
 }
 
 impl Pieces {
@@ -109,15 +118,19 @@ impl Pieces {
     }
 
     fn fetch(&mut self, packs: &Packs, span: Span) -> io::Result<()> {
-        let asks_kernel = !self.skips_kernel && self.lacking.is_empty();
+        let asks_kernel = (!self.skips_kernel || span.is_sampled()) && self.lacking.is_empty();
         if let Some(file) = asks_kernel.then(|| packs.if_open(span.pack)).flatten() {
-            let span = self.run.find(span).map_or(span, |_| self.run);
+            let (is_sampled, span) =
+                (span.is_sampled(), self.run.find(span).map_or(span, |_| self.run));
             let mut bytes = vec![0; span.bytes as usize];
-            if file.read_cached(&mut bytes, span.offset.into()) {
+            let is_found = file.read_cached(&mut bytes, span.offset.into());
+            self.sample = self.sample.or(is_sampled.then_some(is_found));
+            if is_found {
                 self.kernel_hits += 1;
                 self.add(span, bytes.into());
                 return Ok(());
             }
+            self.kernel_has_missed = true;
         }
         self.lack(span);
         Err(io::ErrorKind::WouldBlock.into())

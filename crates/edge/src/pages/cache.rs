@@ -7,6 +7,8 @@ use tidewater_model::DbId;
 
 /// A view with no more committed changes than this beyond its file is cheap to load again.
 const CHEAP_REPLAY: u64 = 4;
+/// A view that is larger than this takes too long to free on the loop.
+const SMALL_VIEW_BYTES: u64 = 512 << 10;
 /// Hints are drawn from this many uses of views, with this many blocks for each at most, and in all.
 const SAMPLED_USES: usize = 64;
 const HINTS_FOR_A_USE: usize = 64;
@@ -23,6 +25,8 @@ pub struct Cache {
     sampled: Vec<DbId>,
     /// What was fetched before the term began. Each view takes its part as it is loaded.
     pub inherited: FxHashMap<DbId, Fetched>,
+    /// Large views that have been removed, for another thread to free.
+    pub removed: Vec<View>,
     insertions: u64,
     bytes: u64,
 }
@@ -116,6 +120,8 @@ impl Cache {
     pub fn remove(&mut self, db: DbId) {
         if let Some(cached) = self.views.remove(&db) {
             self.bytes -= cached.view.memory_bytes();
+            self.removed
+                .extend(Some(cached.view).filter(|it| it.memory_bytes() > SMALL_VIEW_BYTES));
         }
     }
 

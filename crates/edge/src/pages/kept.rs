@@ -7,13 +7,14 @@ use super::sparse;
 use crate::packs::{Slot, Slots, checksum};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use tidewater_engine::{PAGE_BYTES, Page, Patch, prefetch};
+use tidewater_engine::{PAGE_BYTES, Page, Patch, leads_to_rows, prefetch};
 
 /// How many of the clock's laps a page outlasts for each in which it was used, and at most. A new
 /// one outlasts one lap, so a scan pushes out no page that is used again and again.
 const LAPS_FOR_A_USE: u8 = 3;
 const MOST_LAPS: u8 = 12;
 /// Fetching any page costs the same, so one that takes a fraction of the room stays that many times as long.
+/// A page of an index stays twice as long again.
 const MOST_WORTH: u16 = 8;
 const UNIT_BYTES: usize = 16;
 /// The counts that lie before what an `Arc` holds.
@@ -67,7 +68,8 @@ impl Kept {
 
     fn worth(&self) -> u8 {
         let bytes = self.bytes() as u16 + size_of::<Self>() as u16;
-        (PAGE_BYTES as u16 * 3 / 2 / bytes).clamp(1, MOST_WORTH) as u8
+        let by_size = (PAGE_BYTES as u16 * 3 / 2 / bytes).clamp(1, MOST_WORTH) as u8;
+        by_size << u8::from(leads_to_rows(self.start[0]))
     }
 
     /// A page that was read from the packs, and completed with `part` if there is one.
