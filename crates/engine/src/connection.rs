@@ -8,6 +8,7 @@ use crate::pragmas::Settings;
 use crate::runner::IndexUse;
 use crate::shape::{Own, Shape};
 use crate::sqlite::{File, Handle, Prepared, prefetch};
+use crate::statistics::{Digest, Name};
 use crate::syntax::Kind;
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
@@ -138,7 +139,10 @@ impl Connection {
     }
 
     pub fn bytes(&self) -> usize {
-        self.fixed_bytes + self.statements.young_bytes + self.statements.old_bytes
+        self.fixed_bytes
+            + self.statements.young_bytes
+            + self.statements.old_bytes
+            + self.statements.asked_bytes
     }
 
     /// Loads the schema again if it has changed, and makes it that of the client's version.
@@ -206,6 +210,8 @@ pub fn open_handle(host: &Host<'_>) -> rusqlite::Result<Handle> {
 pub struct Statement {
     /// As its client wrote it, once it has been kept.
     pub text: Box<str>,
+    /// The [statistics](crate::statistics) that it was planned by.
+    pub basis: Option<Digest>,
     pub prepared: Prepared,
     pub kind: Kind,
     pub writes: bool,
@@ -229,6 +235,10 @@ impl TextHash {
     pub fn of(sql: &str) -> Self {
         Self(FxBuildHasher.hash_one(sql))
     }
+
+    fn with(self, basis: Option<Digest>) -> Self {
+        Self(self.0 ^ basis.map_or(0, |it| u128::from_le_bytes(it) as u64))
+    }
 }
 
 /// When the young generation fills, the old one goes: those that were not used meanwhile.
@@ -238,10 +248,31 @@ pub struct Statements {
     old: FxHashMap<TextHash, Box<Statement>>,
     young_bytes: usize,
     old_bytes: usize,
+    /// What the planner has asked about for each text, where there were statistics.
+    asked: FxHashMap<TextHash, Box<[Name]>>,
+    asked_bytes: usize,
 }
 
 impl Statements {
-    pub fn take(&mut self, hash: TextHash, sql: &str) -> Option<Box<Statement>> {
+    pub fn asked_for(&self, hash: TextHash) -> Option<&[Name]> {
+        self.asked.get(&hash).map(|it| &**it)
+    }
+
+    pub fn note_asked(&mut self, hash: TextHash, names: Box<[Name]>) {
+        if self.asked_bytes > CACHED_BYTES / 8 {
+            (self.asked, self.asked_bytes) = Default::default();
+        }
+        self.asked_bytes += size_of_val(&*names) + 2 * size_of::<(TextHash, Box<[Name]>)>();
+        self.asked.insert(hash, names);
+    }
+
+    pub fn take(
+        &mut self,
+        hash: TextHash,
+        sql: &str,
+        basis: Option<Digest>,
+    ) -> Option<Box<Statement>> {
+        let hash = hash.with(basis);
         let (statement, bytes) = match self.young.remove(&hash) {
             Some(young) => (young, &mut self.young_bytes),
             None => (self.old.remove(&hash)?, &mut self.old_bytes),
@@ -251,7 +282,7 @@ impl Statements {
         prefetch(statement.text.as_ptr(), statement.text.len());
         statement.prepared.prefetch_program();
         *bytes -= statement.bytes;
-        (*statement.text == *sql).then_some(statement)
+        (*statement.text == *sql && statement.basis == basis).then_some(statement)
     }
 
     /// Of some that read or write rows, the young first.
@@ -273,7 +304,7 @@ impl Statements {
     pub fn put(&mut self, hash: TextHash, sql: &str, mut statement: Box<Statement>) {
         if statement.text.is_empty() {
             let is_rare =
-                matches!(statement.kind, Kind::Ddl | Kind::Explain | Kind::Vacuum | Kind::Upkeep);
+                matches!(statement.kind, Kind::Ddl | Kind::Explain | Kind::Vacuum | Kind::Reindex);
             if is_rare || sql.len() > CACHED_SQL_BYTES {
                 return;
             }
@@ -284,6 +315,7 @@ impl Statements {
             self.old_bytes = std::mem::take(&mut self.young_bytes);
         }
         self.young_bytes += statement.bytes;
-        self.young_bytes -= self.young.insert(hash, statement).map_or(0, |it| it.bytes);
+        self.young_bytes -=
+            self.young.insert(hash.with(statement.basis), statement).map_or(0, |it| it.bytes);
     }
 }

@@ -12,6 +12,7 @@ use crate::pool::Pool;
 use crate::runner::Progress;
 use crate::shortcut::Releases;
 use crate::side::Side;
+use crate::statistics::KnownStatistics;
 use crate::warm_up::WarmedSchemas;
 use crate::{Delta, Rewrite, Trail, request};
 use std::sync::Arc;
@@ -31,6 +32,7 @@ pub(crate) struct Shared {
     pub pool: Pool,
     pub side: Side,
     pub own_tables: KnownOwnTables,
+    pub statistics: KnownStatistics,
     pub releases: Releases,
     pub roots: crate::emptiness::KnownRoots,
     pub warmed: WarmedSchemas,

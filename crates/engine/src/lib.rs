@@ -47,6 +47,7 @@ mod shortcut;
 mod side;
 mod sqlite;
 mod stale_entries;
+mod statistics;
 mod syntax;
 mod trail;
 mod unreported;

@@ -156,6 +156,8 @@ pub fn open_ahead(
             })??;
             let (session, progress, has_logged, first_wrote) = Default::default();
             let mut runner = Runner {
+                shared,
+                planning: None,
                 host,
                 connection: &mut connection,
                 rules,
@@ -329,6 +331,8 @@ fn serve(
     let shape_before = host.capture.borrow().committed_shape().clone();
     let session = request.session.clone();
     let mut runner = Runner {
+        shared,
+        planning: None,
         host,
         connection: &mut connection,
         rules,

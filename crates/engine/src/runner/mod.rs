@@ -9,15 +9,18 @@ mod copies;
 mod doubts;
 mod failed;
 mod limited;
+mod planning;
 mod prepare;
 mod references;
 mod writes;
 
 use crate::connection::{Connection, Statement, TextHash};
+use crate::engine::Shared;
 use crate::host::Host;
 use crate::meter::{BYTES_TO_A_STEP, STATEMENT_STEPS, Stop, too_big};
 use crate::pragmas::{self, Handling};
 use crate::sqlite::{LastError, Row};
+use crate::statistics::Planning;
 use crate::syntax::{self, Kind};
 use crate::unreported::Sequences;
 use crate::{App, PutOff, Writes, arguments, codes, large, remnants};
@@ -29,6 +32,7 @@ use std::sync::Arc;
 use tidewater_model::schema::creates_sync_table;
 use tidewater_model::sql::{self, Description, Rows, Session, SqlError};
 use tidewater_model::{Code, Error, Value, ValueRef, Version, limits};
+use tidewater_sqlite::estimates::planning_by;
 
 /// A statement's rows get as much room at once as they have needed before, up to this.
 const USUAL_REPLY_BYTES: usize = 14 << 10;
@@ -95,6 +99,8 @@ pub struct Progress {
     /// An error has rolled it back, and its client has yet to end it.
     has_failed: bool,
     watching_savepoints: bool,
+    /// It has had an `ANALYZE`, which is carried out once it has committed.
+    analyzes: bool,
     /// As they were before its first write.
     sequences: Option<Sequences>,
     rebuilds: references::Rebuilds,
@@ -107,6 +113,7 @@ impl Progress {
 }
 
 pub struct Runner<'a, 'h> {
+    pub shared: &'a Shared,
     pub host: &'a Host<'h>,
     pub connection: &'a mut Connection,
     pub rules: Rules,
@@ -116,6 +123,8 @@ pub struct Runner<'a, 'h> {
     pub has_logged: bool,
     /// Once the first of the request's transactions has ended, whether that committed any write.
     pub first_wrote: Option<bool>,
+    /// For the running statement, if the database has statistics.
+    pub planning: Option<Planning>,
 }
 
 impl Runner<'_, '_> {
@@ -176,10 +185,10 @@ impl Runner<'_, '_> {
             return Err(Stop::from(large::ended()).into());
         }
         let hash = TextHash::of(&call.sql);
-        let mut statement = match self.connection.statements.take(hash, &call.sql) {
+        let mut statement = match self.take_prepared(hash, &call.sql)? {
             Some(statement) => statement,
             None => match self.prepare(&call.sql) {
-                Ok((statement, None)) => statement.into(),
+                Ok((statement, None)) => self.with_basis(hash, statement),
                 Ok((statement, Some(pragma))) => return self.pragma(statement, pragma, call),
                 Err(Failure::Statement(error)) if codes::is_plain(&error.code) => {
                     let alter = self.parsing(&call.sql, || AlterColumn::parse(&call.sql))?;
@@ -283,6 +292,9 @@ impl Runner<'_, '_> {
         if let Some(index) = &statement.index_use.trusts {
             return self.trust_index(index);
         }
+        if statement.kind == Kind::Analyze {
+            self.progress.analyzes |= self.may_analyze()?;
+        }
         let wrapped = self.before(statement)?;
         let captured = self.host.capture.borrow().bytes();
         let arguments = call.args.iter().chain(named).map(Value::as_ref);
@@ -318,19 +330,24 @@ impl Runner<'_, '_> {
         let mut values = Vec::with_capacity(if wanted { statement.usual_reply_bytes } else { 0 });
         // A load stops at its first error, so it has no use for undoing one statement.
         let journals = statement.writes && !self.connection.key.settings.loading;
-        let ran = host.guard.watching(statement.kind, || {
-            let on_row = |row: Row<'_>| {
-                !wanted || host.meter.is_void() || keep(host, row.values(), &mut values, room)
-            };
-            let may_run_ahead = statement.may_run_ahead && host.meter.is_inline();
-            let failed =
-                || if host.meter.has_stopped() { handle.last_code() } else { handle.last_error() };
-            let run = || statement.prepared.run(arguments, on_row, failed);
-            match journals {
-                true => tidewater_sqlite::journaling(handle, run),
-                false => host.ahead.during(may_run_ahead, run),
-            }
-        });
+        let watched = || {
+            host.guard.watching(statement.kind, || {
+                let on_row = |row: Row<'_>| {
+                    !wanted || host.meter.is_void() || keep(host, row.values(), &mut values, room)
+                };
+                let may_run_ahead = statement.may_run_ahead && host.meter.is_inline();
+                let failed = || {
+                    if host.meter.has_stopped() { handle.last_code() } else { handle.last_error() }
+                };
+                let run = || statement.prepared.run(arguments, on_row, failed);
+                match journals {
+                    true => tidewater_sqlite::journaling(handle, run),
+                    false => host.ahead.during(may_run_ahead, run),
+                }
+            })
+        };
+        // SQLite may plan it again, for its arguments.
+        let ran = planning_by(self.planning.as_ref().map(|it| it as _), watched);
         if host.meter.is_void() {
             host.meter.stop(Stop::OverBudget);
         }

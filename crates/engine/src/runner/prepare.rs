@@ -8,7 +8,7 @@ use crate::sqlite::Prepared;
 use crate::syntax::{self, Kind};
 use tidewater_model::{Code, limits};
 use tidewater_schema::sql::Tokens;
-use tidewater_sqlite::text;
+use tidewater_sqlite::{estimates::planning_by, text};
 
 /// Steps that parsing and planning are worth, for each byte of text.
 const STEPS_TO_A_BYTE: u64 = 4;
@@ -51,7 +51,8 @@ impl Runner<'_, '_> {
         let guard = &self.host.guard;
         _ = (guard.take_pragma(), guard.take_remnants_read(), guard.take_searched());
         _ = (guard.take_marks_changed(), guard.take_suspect_uses());
-        let prepared = guard.watching(kind, || Prepared::new(&self.connection.handle, &sql));
+        let prepare = || guard.watching(kind, || Prepared::new(&self.connection.handle, &sql));
+        let prepared = planning_by(self.planning.as_ref().map(|it| it as _), prepare);
         let (is_reported, searched) = (guard.take_remnants_read(), guard.take_searched());
         let suspect = guard.take_suspect_uses().searched().filter(|_| !is_exact);
         let pragma = guard.take_pragma().filter(|_| kind == Kind::Pragma);
@@ -101,6 +102,7 @@ impl Runner<'_, '_> {
         let bytes = prepared.bytes() + sql.len() + NAME_BYTES * (columns.len() + parameters.len());
         let statement = Statement {
             text: Box::default(),
+            basis: None,
             may_run_ahead: kind == Kind::Rows && !writes && !prepared.uses_virtual_tables(),
             prepared,
             kind,

@@ -156,6 +156,7 @@ impl Runner<'_, '_> {
             self.note_copy(sql, rows.affected)?;
             self.note_alembics_copy(sql)?;
         }
+        let analyzes = self.progress.analyzes && result.is_ok();
         if self.is_autocommit() {
             self.refuse_unfinished_rebuilds()?;
             self.end_transaction()?;
@@ -176,6 +177,9 @@ impl Runner<'_, '_> {
         }
         if self.is_autocommit() {
             self.settle_children()?;
+            if analyzes {
+                self.analyze_unless_rolled_back(sql)?;
+            }
         }
         Ok(result?)
     }

@@ -16,6 +16,7 @@ mod requests;
 mod schema_model;
 mod sharing;
 mod shortcuts;
+mod statistics;
 mod support;
 mod swallowed;
 mod text;

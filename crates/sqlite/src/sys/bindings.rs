@@ -167,9 +167,10 @@ structures! {
             pub name: Option<Text> = "zName" @ 0;
             first_column: Address = "aCol" @ 8;
             first_index: Option<Index> = "pIndex" @ 16;
-            pub flags: u32 = "tabFlags" @ 48;
+            pub flags, flags_mut: u32 = "tabFlags" @ 48;
             rowid_column: i16 = "iPKey" @ 52;
             column_count: i16 = "nCol" @ 54;
+            pub rows, rows_mut: i16 = "nRowLogEst" @ 58;
             pub on_rowid_conflict: u8 = "keyConf" @ 62;
             pub kind: u8 = "eTabType" @ 63;
             module_arguments: Field<Text> = "u.vtab.azArg" @ 72;
@@ -206,6 +207,7 @@ structures! {
         fields {
             pub name: Text = "zName" @ 0;
             first_column: Address = "aiColumn" @ 8;
+            first_estimate: Address = "aiRowLogEst" @ 16;
             pub table: Table = "pTable" @ 24;
             next: Option<Index> = "pNext" @ 40;
             first_collation: Address = "azColl" @ 64;
@@ -217,6 +219,7 @@ structures! {
         }
         calls {
             pub is_primary_key() -> bool = "IsPrimaryKeyIndex(it)";
+            pub use_default_estimates() = "sqlite3DefaultRowEst(it)";
             pub is_former_key() -> bool = "it->twFormerKey";
             pub is_newer_key() -> bool = "it->twNewerKey";
             pub set_former_key(to: bool) = "it->twFormerKey = to";
@@ -630,7 +633,7 @@ constants! {
         EP_OuterON = 1, EP_WinFunc = 16777216, EP_xIsSelect = 4096, SF_Converted = 65536,
         SF_Distinct = 1, SF_Recursive = 8192, SQLITE_FUNC_CASE = 8, SQLITE_FUNC_LIKE = 4,
         SQLITE_SUBTYPE = 1048576, TF_Ephemeral = 16384, TF_HasGenerated = 96,
-        TF_WithoutRowid = 128,
+        TF_HasStat1 = 16, TF_WithoutRowid = 128,
     }
     u64 {
         SQLITE_IgnoreChecks = 512,
