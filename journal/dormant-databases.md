@@ -17,6 +17,18 @@ and most of their tables are empty.
 
 The tests are `a_database_has_no_stake_in_a_release…` in the engine, and the scenario `a_dormant_database_gets_no_record…`. `tidewater bench --sweep N --dormant` times it.
 
+## Figures
+
+One run each of `tidewater bench --sweep 1000 --releases 40`, with the `quick` profile on a busy machine, before edges had several loops. A release came every 2.2 s, so the sweep had as much to do
+in a second as in a full group, but the edge took eight times as many releases. The cores are the whole edge's.
+
+| | Most releases behind | Cores | A first request, median and slowest of 20 |
+| --- | --- | --- | --- |
+| Every backfill changes a row | 2 | 0.22 | 1.1 and 24 ms |
+| `--dormant` | None needs a sweep | 0.12 | 4.4 and 399 ms |
+
+The targets are 3 behind, a fifth of a core and 10 ms, for 8,333 databases and 100 releases. That size was not run. The slowest request is probably the first to wake, which works out the surveys for all the others.
+
 ## What was rejected
 
 - Running each backfill and dropping the record if it changed nothing. That costs as much as the upgrade, and again at every release.

@@ -16,6 +16,11 @@ keys touched most of its pages again and again. The lake then took all the rows 
 
 The case is `promise_large_fork_goes_as_pages…`, and the scenario `a_copy_takes_its_pages_once…` has the repeats, a restart and a move. `tidewater bench --fork MB` times it.
 
+## Figures
+
+`tidewater bench --fork 300` forks 311 MB. That took 35.2 s and 42.7 s of all nodes' CPU before, and takes 12.0 and 16.3 now. Those are single runs, side by side on a busy machine, with the `quick` profile, which
+doesn't optimise `history`. The target of 20 s for 1 GB is not shown: that size was not run, and this rate would miss it.
+
 ## What was rejected
 
 - Copying the pages from the source's home. That serves only the present, and a fork is mostly of the past.

@@ -5,7 +5,7 @@
 
 use crate::app::{self, releases};
 use crate::orm::Dialect;
-use crate::{Options, cpu, files};
+use crate::{Options, cpu};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use std::process::ExitCode;
@@ -74,19 +74,13 @@ pub fn run(options: &Options, databases: u32) -> Result<ExitCode> {
     }
     wakes.sort_by(f64::total_cmp);
     let (median, slowest) = (wakes[wakes.len() / 2], wakes[wakes.len() - 1]);
-    let replica_kb = files::disk_bytes(&edge.dir.join("groups")) / u64::from(databases) / 1000;
     println!(
         "None that needs a sweep was over {most_behind} releases behind, on {cores:.3} cores."
     );
-    println!(
-        "A first request takes {median:.1} ms, and {slowest:.1} at most. A replica has {replica_kb} KB."
-    );
+    println!("A first request takes {median:.1} ms, and {slowest:.1} at most.");
     if options.json {
         let wake_ms = [median, slowest];
-        println!(
-            "{}",
-            json!({"most_behind": most_behind, "cores": cores, "wake_ms": wake_ms, "replica_kb": replica_kb})
-        );
+        println!("{}", json!({"most_behind": most_behind, "cores": cores, "wake_ms": wake_ms}));
     }
     Ok(ExitCode::SUCCESS)
 }
