@@ -104,6 +104,7 @@ impl Header {
             kept_pages,
             kept_extents,
             kept_roots,
+            statistics: None,
             ..self.clone()
         }
     }
