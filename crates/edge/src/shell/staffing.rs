@@ -1,7 +1,8 @@
 //! Decides how many threads run a node's loops: as few as keep its requests from waiting.
 //!
 //! Loop `n` runs on thread `n % threads`. A request is the cheaper the more a turn holds, so a thread is added
-//! only when one has kept its work waiting for a while. It is given up once the load is well below that.
+//! only when one has kept its work waiting for a while. It is given up once the load is well below that, or is
+//! one that fewer threads have kept up with before.
 
 use super::meter::Reading;
 use std::time::Duration;
@@ -16,6 +17,9 @@ const STRAINED_WINDOWS: u32 = 4;
 const CLEARLY_LESS: f64 = 0.7;
 /// That rate may have been of dearer requests, as on cold caches, so it counts only for this long.
 const MEMORY: Duration = Duration::from_secs(60);
+/// They are also tried up to this multiple of a rate that they have kept up with. That ends what a passing
+/// spell of dearer work, such as a release, has begun.
+const ABOUT_THE_SAME: f64 = 1.05;
 /// In cores for each thread that would be left. Work below the first surely fits, and above the second
 /// hardly does. In between, larger turns may well make it cheap enough.
 const SURELY_FITS: f64 = 0.6;
@@ -34,6 +38,8 @@ pub struct Staffing {
     strains: Vec<(u32, Reading)>,
     /// For each number of threads: the calls a second that were last too many for it, and when.
     outgrown: Vec<Option<(f64, Duration)>>,
+    /// And the most that it has kept up with for a whole watch.
+    kept_up_with: Vec<f64>,
     watch_began: Reading,
     watch: Duration,
     shrunk_at: Option<Duration>,
@@ -47,6 +53,7 @@ impl Staffing {
             total: Reading::default(),
             strains: vec![Default::default(); loops],
             outgrown: vec![None; loops + 1],
+            kept_up_with: vec![0.0; loops + 1],
             watch_began: Reading::default(),
             watch: SHORTEST_WATCH,
             shrunk_at: None,
@@ -97,7 +104,10 @@ impl Staffing {
         };
         self.outgrown[self.threads] = Some((self.load_since(since).0, now));
         self.watch = match self.shrunk_at.take() {
-            Some(at) if now < at + PROVES_WRONG_WITHIN => (self.watch * 2).min(LONGEST_WATCH),
+            Some(at) if now < at + PROVES_WRONG_WITHIN => {
+                self.kept_up_with[self.threads] = 0.0;
+                (self.watch * 2).min(LONGEST_WATCH)
+            }
             Some(_) => SHORTEST_WATCH,
             None => self.watch,
         };
@@ -107,10 +117,12 @@ impl Staffing {
     fn shrink(&mut self) {
         let (now, (calls, cores)) = (self.total.span, self.load_since(self.watch_began));
         self.watch_began = self.total;
+        self.kept_up_with[self.threads] = self.kept_up_with[self.threads].max(calls);
         let Some(fewer) = self.steps().rfind(|it| *it < self.threads) else { return };
         let outgrown = self.outgrown[fewer].filter(|(_, at)| now < *at + MEMORY);
         let is_less = outgrown.is_none_or(|(too_many, _)| calls < CLEARLY_LESS * too_many);
-        if cores < fewer as f64 * if is_less { MAY_FIT } else { SURELY_FITS } {
+        let seems_to_fit = cores < fewer as f64 * if is_less { MAY_FIT } else { SURELY_FITS };
+        if seems_to_fit || calls < ABOUT_THE_SAME * self.kept_up_with[fewer] {
             self.shrunk_at = Some(now);
             self.change_to(fewer);
         }
@@ -159,6 +171,16 @@ mod tests {
         assert_eq!(run(&mut staffing, 20_000.0, 1.0, 200.0), [1, 2, 3]);
         assert_eq!(run(&mut staffing, 60_000.0, 1.0, 1.0), [3, 4, 8]);
         assert_eq!(run(&mut staffing, 4000.0, 1.0, 6.0), [8, 4, 3, 2, 1]);
+    }
+
+    #[test]
+    fn a_thread_that_a_passing_spell_has_added_goes_again() {
+        let mut staffing = Staffing::new(2);
+        assert_eq!(run(&mut staffing, 8400.0, 1.0, 3.0), [1]);
+        assert_eq!(run(&mut staffing, 12_000.0, 1.0, 0.2), [1, 2]);
+        assert_eq!(run(&mut staffing, 8400.0, 1.0, 3.0), [2, 1]);
+        // This is about the same rate and is too much, which one try shows.
+        assert_eq!(run(&mut staffing, 8600.0, 1.0, 300.0), [1, 2]);
     }
 
     #[test]
