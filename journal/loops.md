@@ -79,5 +79,5 @@ not run above 2,000 here. Our guess that the prototype's cost would carry over w
 - **Each loop is 95% busy at 2,000, and still serves twice that.** So about half of its time there is spent for each turn, and not for each request. On another machine a loop made five
   system calls a request at that rate. Its [profile](one-loop.md#where-the-loops-time-goes) is flat, so fewer and larger turns are the likeliest gain, with fewer of Raft's messages. Requests in a turn have not been counted.
 - **A request runs 2.5 times, for 1.5 misses.** [The reads' entry](one-read-for-a-miss.md#what-to-do-next) lists what to try.
-- **One loop is the ceiling of an edge.** [Several loops](several-loops.md) are designed and not built.
+- **One loop is the ceiling of an edge.** [Several loops](several-loops.md) have since lifted it.
 - **Overload costs work.** In an overloaded run, tokio's threads took 7 to 9 µs a request on each edge, against 1 or 2 before. Calls have no deadline yet.

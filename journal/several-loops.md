@@ -46,7 +46,8 @@ bursts, so each step under a lock is argued here.
 
 Loop `n` runs on thread `n % threads`. Busy time can't choose that number: below, two loops were 80 to 85% busy at 4,000 writes a second, and served 8,000. A [turn's length](shape-of-a-turn.md)
 is the delay. So a thread is added when one has spent half of 100 ms in turns of 0.7 ms or more, while it got 70% of a core. The 0.7 comes from that entry's model, and was not tuned.
-One is given up when the rate has been under 70% of what outgrew the smaller number for a second. Each time that proves wrong, the second doubles.
+One is given up when the rate has been under 70% of what outgrew the smaller number for a second, or is one that the smaller number has kept up with. Each time that proves wrong,
+the second doubles. Without the second rule, a thread that a release had added would stay for a minute or for good. That rule has only its unit test.
 
 ## Measured
 
@@ -76,6 +77,20 @@ With two loops on each edge and spaced syncs, in one run of 8 s for each rate. T
 | 8,000 | 7,952 | 1,309 | 5.8 | 32 | 23 |
 
 That build also had cheaper pages and SQL, so not all of the gain is the loops'. In a profile at 4,000 the burst, the turn and `take_outputs` had under 1% to themselves together, and no lock showed.
+
+The build before spaced syncs then ran once on a quiet 32-core EPYC, with the whole app and three loops on each edge. Each step lasted about 10 s and had two releases, far more than a real run.
+
+| Offered | One loop: writes a core-second | Write p99, ms | Three loops: threads | Writes a core-second | Write p99, ms | That of a usual second |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2,000 | 521 | 9.3 | 2 | 366 | 9.2 | 8.3 |
+| 4,000 | 900 | 45 | 3 | 462 | 13 | 7.9 |
+| 6,000 | 1,040, serving 4,632 | 124 | 3 | 608 | 36 | 12 |
+| 8,000 | | | 3 | 763 | 133 | 37 |
+| 10,000 | | | 3 | 922 | 214 | 133 |
+
+**So loops raise the rate that a region serves, and not the writes for each core.** Three served at least 2.1 times what one could, and 16,000 writes a second with the data in memory. But at one p99 a thread does about the same work
+however many there are, and at one rate more threads cost far more. At 2,000 one thread is just at the limit, and the edge takes a second. Side by side that cost 315 µs a request against 231, for a write p99 of 6.8 ms against 10.7.
+The target of 8,000 within 10 ms is missed, and eight loops were not measured against one.
 
 ## What went wrong
 

@@ -1,6 +1,7 @@
 //! The threads that write the log and run the cores' jobs.
 
 use super::mailroom::Address;
+use super::sync_pace::SyncPace;
 use super::{Inbox, Input, STALL};
 use crate::{Job, JobKind};
 use std::sync::{Arc, mpsc};
@@ -17,7 +18,8 @@ pub struct Jobs {
 
 impl Jobs {
     pub fn start(loops: Arc<[Address]>) -> io::Result<Self> {
-        let log = job_thread("log", move |writing| write_log(writing, &loops))?;
+        let mut pace = SyncPace::default();
+        let log = job_thread("log", move |writing| write_log(writing, &mut pace, &loops))?;
         Ok(Self { log, files: job_thread("files", run_job)? })
     }
 
@@ -37,9 +39,10 @@ impl Jobs {
 }
 
 /// It goes on for as long as the loops add more.
-fn write_log(writing: Writing, loops: &[Address]) {
+fn write_log(writing: Writing, pace: &mut SyncPace, loops: &[Address]) {
     let mut next = Some(writing);
     while let Some(writing) = next {
+        std::thread::sleep(pace.wait(Instant::now()));
         let began = Instant::now();
         let written = match or_abort(|| writing.run()) {
             Ok(written) => written,
@@ -52,6 +55,7 @@ fn write_log(writing: Writing, loops: &[Address]) {
             metrics::counter!("tidewater_log_stalls_total").increment(1);
             tracing::debug!(took = ?began.elapsed(), "the log stalled");
         }
+        pace.note_sync(began, written.next.is_some());
         next = written.next;
     }
 }

@@ -19,6 +19,7 @@ mod reads;
 mod sending;
 mod shipping;
 mod staffing;
+mod sync_pace;
 mod turn;
 mod ways;
 
