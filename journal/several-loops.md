@@ -45,9 +45,11 @@ bursts, so each step under a lock is argued here.
 ## How many threads
 
 Loop `n` runs on thread `n % threads`. Busy time can't choose that number: below, two loops were 80 to 85% busy at 4,000 writes a second, and served 8,000. A [turn's length](shape-of-a-turn.md)
-is the delay. So a thread is added when one has spent half of 100 ms in turns of 0.7 ms or more, while it got 70% of a core. The 0.7 comes from that entry's model, and was not tuned.
-One is given up when the rate has been under 70% of what outgrew the smaller number for a second, or is one that the smaller number has kept up with. Each time that proves wrong,
-the second doubles. Without the second rule, a thread that a release had added would stay for a minute or for good. That rule has only its unit test.
+is the delay. So a thread is added when one has spent most of 1.5 s in turns of 0.7 ms or more, or has had a queue for 200 ms, while it got 80% of a core. The 0.7 comes from that entry's
+model, and was not tuned. Fewer are tried after 2 s of short turns, unless that rate has lately been too much for them. A try that fails is undone within half a second, and the next waits four times as long.
+
+**The first rule kept too many threads,** and all figures below are with it. It added one after only 100 ms of long turns, which any release or bulk load makes. It gave one up only if the threads' CPU time
+would nearly fit in fewer, which it never did, since threads fill their cores at any load. On real 8-core edges it ran four to eight threads at 2,000 to 4,000 writes a second, each 35 to 60% busy.
 
 ## Measured
 

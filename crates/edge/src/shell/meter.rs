@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 const WINDOW: Duration = Duration::from_millis(25);
 /// Once most of its time is in turns this long, the slowest requests near 10 ms. See journal/several-loops.md.
 const LONG_TURN: Duration = Duration::from_micros(700);
+/// Turns of this length mean that calls are piling up in the sockets.
+const JAMMED_TURN: Duration = Duration::from_millis(3);
 
 /// What one thread has done in one window.
 #[derive(Clone, Copy, Default)]
@@ -19,6 +21,8 @@ pub struct Reading {
     pub cpu_time: Duration,
     /// The time in turns that were long, or had calls queued from earlier ones.
     pub late_time: Duration,
+    /// The part of that in turns that were far longer, or had such calls.
+    pub jammed_time: Duration,
     pub calls: u64,
 }
 
@@ -42,6 +46,9 @@ impl Meter {
         self.reading.calls += calls as u64;
         if took >= LONG_TURN || has_queue {
             self.reading.late_time += took;
+        }
+        if took >= JAMMED_TURN || has_queue {
+            self.reading.jammed_time += took;
         }
         if self.began.is_some_and(|(began, _)| turn.end < began + WINDOW) {
             return None;

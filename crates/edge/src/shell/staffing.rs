@@ -1,48 +1,62 @@
 //! Decides how many threads run a node's loops: as few as keep its requests from waiting.
 //!
 //! Loop `n` runs on thread `n % threads`. A request is the cheaper the more a turn holds, so a thread is added
-//! only when one has kept its work waiting for a while. It is given up once the load is well below that, or is
-//! one that fewer threads have kept up with before.
+//! only for strain that lasts, or for a queue that stands. Threads fill their cores at any load, so only a try
+//! can show that fewer would do. One is made when turns are short, unless that rate has lately been too much.
 
 use super::meter::Reading;
 use std::time::Duration;
 
-/// A thread is strained in a window if it was late for this share of it. It must also have got the second
-/// share of a core, since more threads don't help a process that is kept from running.
+/// A thread is strained in a window if it was late for this share of it, and jammed if it had a queue for the
+/// second. It must also have got the third share of a core, as more threads don't help one that is kept from running.
 const LATE_SHARE: f64 = 0.5;
-const RUNNING_SHARE: f64 = 0.7;
-/// Fewer in a row than this may be a stall, and the work that has piled up behind it.
-const STRAINED_WINDOWS: u32 = 4;
-/// Fewer threads are tried below this share of the rate that has outgrown them.
-const CLEARLY_LESS: f64 = 0.7;
-/// That rate may have been of dearer requests, as on cold caches, so it counts only for this long.
-const MEMORY: Duration = Duration::from_secs(60);
-/// They are also tried up to this multiple of a rate that they have kept up with. That ends what a passing
-/// spell of dearer work, such as a release, has begun.
-const ABOUT_THE_SAME: f64 = 1.05;
-/// In cores for each thread that would be left. Work below the first surely fits, and above the second
-/// hardly does. In between, larger turns may well make it cheap enough.
+const JAMMED_SHARE: f64 = 0.8;
+const RUNNING_SHARE: f64 = 0.8;
+/// A strained window adds one to a thread's strain, a jammed one this much, and any other takes one away.
+const STRAIN_OF_A_JAM: u32 = 8;
+/// That is 1.5 s of strain or 200 ms of a jam, so more than a release or a checkpoint's worst moment.
+const MOST_STRAIN: u32 = 60;
+/// For this long after a thread has been given up, less strain brings it back.
+const TRY: Duration = Duration::from_secs(2);
+const MOST_STRAIN_IN_A_TRY: u32 = 20;
+
+const WATCH: Duration = Duration::from_secs(1);
+/// A try needs this many watches in a row in which the threads were late for less than this share.
+const CALM_WATCHES: u32 = 2;
+const CALM_SHARE: f64 = 0.1;
+/// It also needs less than this share of the rate that has outgrown the smaller number of threads.
+const CLEARLY_LESS: f64 = 0.85;
+/// That rate doesn't count if its calls took this many times the CPU of today's, as those of a bulk load do.
+const FAR_DEARER: f64 = 1.5;
+/// Nor after this long. Each try that fails at about the same rate makes that four times as long.
+const SHORTEST_MEMORY: Duration = Duration::from_secs(20);
+const LONGEST_MEMORY: Duration = Duration::from_secs(1280);
+const ABOUT_THE_SAME: f64 = 1.25;
+/// In cores for each thread that would be left. So little work fits, whatever else is known.
 const SURELY_FITS: f64 = 0.6;
-const MAY_FIT: f64 = 1.3;
-/// How long the load is watched before a thread is given up. It doubles each time that proves wrong.
-const SHORTEST_WATCH: Duration = Duration::from_secs(1);
-const LONGEST_WATCH: Duration = Duration::from_secs(64);
-const PROVES_WRONG_WITHIN: Duration = Duration::from_secs(10);
 
 pub struct Staffing {
     loops: usize,
     threads: usize,
     /// All that the threads have done, with the time as its span.
     total: Reading,
-    /// For each thread: how many of its last windows were strained, and `total` after the first of those.
+    /// For each thread: its strain, and `total` when that began.
     strains: Vec<(u32, Reading)>,
-    /// For each number of threads: the calls a second that were last too many for it, and when.
-    outgrown: Vec<Option<(f64, Duration)>>,
-    /// And the most that it has kept up with for a whole watch.
-    kept_up_with: Vec<f64>,
+    /// For each number of threads: the load that was last too much for it, and until when that counts.
+    outgrown: Vec<Option<(Load, Duration)>>,
+    memory: Duration,
     watch_began: Reading,
-    watch: Duration,
-    shrunk_at: Option<Duration>,
+    calm_watches: u32,
+    /// When a thread was last given up, and under what load.
+    tried: Option<(Duration, Load)>,
+}
+
+/// What the node has had in each second.
+#[derive(Clone, Copy)]
+struct Load {
+    calls: f64,
+    cores: f64,
+    late_threads: f64,
 }
 
 impl Staffing {
@@ -53,10 +67,10 @@ impl Staffing {
             total: Reading::default(),
             strains: vec![Default::default(); loops],
             outgrown: vec![None; loops + 1],
-            kept_up_with: vec![0.0; loops + 1],
+            memory: SHORTEST_MEMORY,
             watch_began: Reading::default(),
-            watch: SHORTEST_WATCH,
-            shrunk_at: None,
+            calm_watches: 0,
+            tried: None,
         }
     }
 
@@ -65,28 +79,35 @@ impl Staffing {
         self.total.span = self.total.span.max(now);
         self.total.calls += reading.calls;
         self.total.cpu_time += reading.cpu_time;
+        self.total.late_time += reading.late_time;
+        self.tried.take_if(|(at, _)| now >= *at + TRY);
         let share = |time: Duration| time.div_duration_f64(reading.span);
-        let is_strained =
-            share(reading.late_time) >= LATE_SHARE && share(reading.cpu_time) >= RUNNING_SHARE;
-        let (windows, began) = &mut self.strains[thread];
-        *windows = if is_strained { windows.saturating_add(1) } else { 0 };
-        if *windows == 1 {
+        let (strain, began) = &mut self.strains[thread];
+        if *strain == 0 {
             *began = self.total;
         }
-        if *windows >= STRAINED_WINDOWS {
+        if share(reading.late_time) < LATE_SHARE || share(reading.cpu_time) < RUNNING_SHARE {
+            *strain = strain.saturating_sub(1);
+        } else {
+            let is_jammed = share(reading.jammed_time) >= JAMMED_SHARE;
+            *strain = MOST_STRAIN.min(*strain + if is_jammed { STRAIN_OF_A_JAM } else { 1 });
+        }
+        if *strain >= if self.tried.is_some() { MOST_STRAIN_IN_A_TRY } else { MOST_STRAIN } {
             let began = *began;
-            self.grow(thread, began);
-        } else if self.total.span >= self.watch_began.span + self.watch {
-            self.shrink();
+            self.grow(thread, self.load_since(began));
+        } else if self.total.span >= self.watch_began.span + WATCH {
+            self.shrink(self.load_since(self.watch_began));
         }
         self.threads
     }
 
-    /// The calls a second and the cores that the node has had since then.
-    fn load_since(&self, then: Reading) -> (f64, f64) {
+    fn load_since(&self, then: Reading) -> Load {
         let seconds = (self.total.span - then.span).as_secs_f64().max(f64::EPSILON);
-        let cpu_time = self.total.cpu_time - then.cpu_time;
-        ((self.total.calls - then.calls) as f64 / seconds, cpu_time.as_secs_f64() / seconds)
+        Load {
+            calls: (self.total.calls - then.calls) as f64 / seconds,
+            cores: (self.total.cpu_time - then.cpu_time).as_secs_f64() / seconds,
+            late_threads: (self.total.late_time - then.late_time).as_secs_f64() / seconds,
+        }
     }
 
     /// Only those numbers count at which the fullest thread has fewer loops than at the one before.
@@ -95,35 +116,36 @@ impl Staffing {
         (1..=loops).filter(move |it| *it == 1 || loops.div_ceil(*it) < loops.div_ceil(it - 1))
     }
 
-    fn grow(&mut self, strained: usize, since: Reading) {
-        let now = self.total.span;
-        self.watch_began = self.total;
+    fn grow(&mut self, strained: usize, mut load: Load) {
+        (self.watch_began, self.calm_watches) = (self.total, 0);
         let has_one_loop = strained + self.threads >= self.loops;
         let Some(more) = self.steps().find(|it| *it > self.threads && !has_one_loop) else {
             return;
         };
-        self.outgrown[self.threads] = Some((self.load_since(since).0, now));
-        self.watch = match self.shrunk_at.take() {
-            Some(at) if now < at + PROVES_WRONG_WITHIN => {
-                self.kept_up_with[self.threads] = 0.0;
-                (self.watch * 2).min(LONGEST_WATCH)
+        match self.tried.take().filter(|(_, tried)| load.calls < ABOUT_THE_SAME * tried.calls) {
+            Some((_, tried)) => {
+                load.calls = load.calls.min(tried.calls);
+                self.memory = (self.memory * 4).min(LONGEST_MEMORY);
             }
-            Some(_) => SHORTEST_WATCH,
-            None => self.watch,
-        };
+            None => self.memory = SHORTEST_MEMORY,
+        }
+        self.outgrown[self.threads] = Some((load, self.total.span + self.memory));
         self.change_to(more);
     }
 
-    fn shrink(&mut self) {
-        let (now, (calls, cores)) = (self.total.span, self.load_since(self.watch_began));
+    fn shrink(&mut self, load: Load) {
+        let is_calm = load.late_threads < CALM_SHARE * self.threads as f64;
+        self.calm_watches = if is_calm { self.calm_watches.saturating_add(1) } else { 0 };
         self.watch_began = self.total;
-        self.kept_up_with[self.threads] = self.kept_up_with[self.threads].max(calls);
         let Some(fewer) = self.steps().rfind(|it| *it < self.threads) else { return };
-        let outgrown = self.outgrown[fewer].filter(|(_, at)| now < *at + MEMORY);
-        let is_less = outgrown.is_none_or(|(too_many, _)| calls < CLEARLY_LESS * too_many);
-        let seems_to_fit = cores < fewer as f64 * if is_less { MAY_FIT } else { SURELY_FITS };
-        if seems_to_fit || calls < ABOUT_THE_SAME * self.kept_up_with[fewer] {
-            self.shrunk_at = Some(now);
+        let is_too_much = self.outgrown[fewer].is_some_and(|(then, until)| {
+            let were_far_dearer = then.cores * load.calls > FAR_DEARER * load.cores * then.calls;
+            self.total.span < until && !were_far_dearer && load.calls >= CLEARLY_LESS * then.calls
+        });
+        if load.cores < SURELY_FITS * fewer as f64
+            || self.calm_watches >= CALM_WATCHES && !is_too_much
+        {
+            (self.tried, self.calm_watches) = (Some((self.total.span, load)), 0);
             self.change_to(fewer);
         }
     }
@@ -140,22 +162,28 @@ mod tests {
 
     const WINDOW: Duration = Duration::from_millis(25);
 
-    /// A thread serves 10,000 calls a second at most, is late from 8,500, and is busy long before that.
-    /// Gives each number of threads in turn.
-    fn run(staffing: &mut Staffing, rate: f64, cpu_share: f64, seconds: f64) -> Vec<usize> {
-        let mut seen = vec![staffing.threads];
+    /// A thread serves 10,000 plain calls a second at most, is late from 6,000, and is busy long before that.
+    /// Each call counts as `cost` of those. Gives each number of threads in turn.
+    fn run(
+        it: &mut Staffing,
+        (rate, cost): (f64, f64),
+        cpu_share: f64,
+        seconds: f64,
+    ) -> Vec<usize> {
+        let mut seen = vec![it.threads];
         for _ in 0..(seconds * 40.0) as u32 {
-            let (now, threads) = (staffing.total.span + WINDOW, staffing.threads);
+            let (now, threads) = (it.total.span + WINDOW, it.threads);
             for thread in 0..threads {
-                let loops = (thread..staffing.loops).step_by(threads).count();
-                let own = (rate * loops as f64 / staffing.loops as f64).min(10_000.0);
+                let loops = (thread..it.loops).step_by(threads).count();
+                let own = (rate * cost * loops as f64 / it.loops as f64).min(10_000.0);
                 let reading = Reading {
                     span: WINDOW,
-                    cpu_time: WINDOW.mul_f64((own / 5000.0).min(1.0) * cpu_share),
-                    late_time: if own >= 8500.0 { WINDOW } else { Duration::ZERO },
-                    calls: (own / 40.0) as u64,
+                    cpu_time: WINDOW.mul_f64((own / 2500.0).min(1.0) * cpu_share),
+                    late_time: WINDOW * u32::from(own >= 6000.0),
+                    jammed_time: WINDOW * u32::from(own >= 10_000.0),
+                    calls: (own / cost / 40.0) as u64,
                 };
-                seen.push(staffing.note(thread, reading, now));
+                seen.push(it.note(thread, reading, now));
             }
         }
         seen.dedup();
@@ -163,29 +191,33 @@ mod tests {
     }
 
     #[test]
-    fn threads_follow_delay_and_not_busy_time() {
-        let mut staffing = Staffing::new(8);
-        assert_eq!(run(&mut staffing, 8000.0, 1.0, 10.0), [1]);
-        assert_eq!(run(&mut staffing, 20_000.0, 1.0, 0.075), [1], "a stall adds none");
-        assert_eq!(run(&mut staffing, 20_000.0, 0.4, 1.0), [1], "nor does a lack of CPU");
-        assert_eq!(run(&mut staffing, 20_000.0, 1.0, 200.0), [1, 2, 3]);
-        assert_eq!(run(&mut staffing, 60_000.0, 1.0, 1.0), [3, 4, 8]);
-        assert_eq!(run(&mut staffing, 4000.0, 1.0, 6.0), [8, 4, 3, 2, 1]);
+    fn threads_follow_lasting_delay_and_not_busy_time() {
+        let it = &mut Staffing::new(8);
+        assert_eq!(run(it, (5500.0, 1.0), 1.0, 10.0), [1]);
+        assert_eq!(run(it, (5500.0, 1.5), 1.0, 1.2), [1], "a release adds none");
+        assert_eq!(run(it, (5500.0, 1.0), 1.0, 2.0), [1]);
+        assert_eq!(run(it, (20_000.0, 1.0), 1.0, 0.15), [1], "nor does a stall");
+        assert_eq!(run(it, (20_000.0, 1.0), 0.4, 3.0), [1], "nor does a lack of CPU");
+        assert_eq!(run(it, (8000.0, 1.0), 1.0, 15.0), [1, 2]);
+        assert_eq!(run(it, (60_000.0, 1.0), 1.0, 0.7), [2, 3, 4, 8]);
+        assert_eq!(run(it, (5500.0, 1.0), 1.0, 10.0), [8, 4, 3, 2, 1]);
+        run(it, (60_000.0, 1.0), 1.0, 1.0);
+        assert_eq!(run(it, (0.0, 1.0), 1.0, 5.5), [8, 4, 3, 2, 1]);
     }
 
     #[test]
-    fn a_thread_that_a_passing_spell_has_added_goes_again() {
-        let mut staffing = Staffing::new(2);
-        assert_eq!(run(&mut staffing, 8400.0, 1.0, 3.0), [1]);
-        assert_eq!(run(&mut staffing, 12_000.0, 1.0, 0.2), [1, 2]);
-        assert_eq!(run(&mut staffing, 8400.0, 1.0, 3.0), [2, 1]);
-        // This is about the same rate and is too much, which one try shows.
-        assert_eq!(run(&mut staffing, 8600.0, 1.0, 300.0), [1, 2]);
+    fn threads_that_dear_calls_have_added_go_again() {
+        let it = &mut Staffing::new(2);
+        assert_eq!(run(it, (300.0, 50.0), 1.0, 5.0), [1, 2]);
+        assert_eq!(run(it, (5500.0, 1.0), 1.0, 3.5), [2, 1], "those of a bulk load");
+        assert_eq!(run(it, (5500.0, 1.0), 1.0, 3.0), [1]);
+        assert_eq!(run(it, (5500.0, 1.5), 1.0, 2.0), [1, 2]);
+        assert_eq!(run(it, (5500.0, 1.0), 1.0, 22.0), [2, 1], "and those of a long release");
     }
 
     #[test]
-    fn a_load_at_the_edge_keeps_its_threads() {
-        let mut staffing = Staffing::new(2);
-        assert_eq!(run(&mut staffing, 9000.0, 1.0, 300.0), [1, 2]);
+    fn a_load_that_needs_its_threads_is_tried_ever_more_seldom() {
+        let it = &mut Staffing::new(2);
+        assert_eq!(run(it, (7000.0, 1.0), 1.0, 400.0), [1, 2, 1, 2, 1, 2]);
     }
 }
