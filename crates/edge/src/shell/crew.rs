@@ -18,7 +18,7 @@ const LOOP_THREADS: &str = "TIDEWATER_LOOP_THREADS";
 const PICK_ANY_EVERY: Duration = Duration::from_millis(300);
 
 enum Rule {
-    ByLoad(Staffing),
+    ByLoad(Box<Staffing>),
     Fixed(usize),
     Any { next_pick: Duration },
 }
@@ -34,7 +34,7 @@ pub struct Crew {
 impl Crew {
     pub fn new(servers: Vec<(Mail<Loop>, Bell)>) -> io::Result<Self> {
         let rule = match std::env::var(LOOP_THREADS).ok().as_deref() {
-            None => Rule::ByLoad(Staffing::new(servers.len())),
+            None => Rule::ByLoad(Box::new(Staffing::new(servers.len()))),
             Some("any") => Rule::Any { next_pick: Duration::ZERO },
             Some(number) => match number.parse::<usize>() {
                 Ok(threads @ 1..) => Rule::Fixed(threads.min(servers.len())),
