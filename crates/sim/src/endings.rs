@@ -99,7 +99,7 @@ async fn part_a_log(sim: &Sim, db: DbId) {
     } else if sim.chance(0.15) {
         LaggardMissesManyElections
     } else {
-        return;
+        return crate::deposed::read_at_a_deposed_leader(sim, db).await;
     };
     reached(format!("ending: {parting:?}"));
     sim.world().store.ledger.allow_rivals();

@@ -14,6 +14,7 @@ mod choices;
 mod clients;
 mod clocks;
 mod coverage;
+mod deposed;
 mod edges;
 mod endings;
 mod erasures;

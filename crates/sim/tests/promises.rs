@@ -89,6 +89,7 @@ fn the_promises_hold_under_faults() {
         "ending: WrittenOff",
         "ending: WrittenOffWhileCutOff",
         "ending: a lost history under fast clocks",
+        "ending: a read at a deposed leader",
         "fault: CutLink",
         "fault: an edge that loses packets stood aside",
         "fault: copy interrupted",
@@ -186,6 +187,11 @@ mod planted {
     #[test]
     fn p1_a_segment_stays_while_any_loop_needs_it() {
         is_caught("drop-another-loops-segment", &["P1", "P3"]);
+    }
+
+    #[test]
+    fn p3_a_term_is_shown_to_the_node_before_it_is_sent() {
+        is_caught("send-an-unshown-term", &["P3"]);
     }
 
     #[test]
