@@ -55,11 +55,12 @@ is older than this, costs one question to every edge, once, and its keeper then 
 ### Why the catalog was asked
 
 We first suspected questions that timed out, and then groups that seemed lost. The run's metrics ruled out both. **Every edge had looked up about as many names in the catalog,** in
-regions that failed and in those that didn't: 42,000 on average in the largest, and 60,000 in the smallest, of 17 million in all. Those names can't have been their own regions'.
+regions that failed and in those that didn't: 42,000 on average in the largest, and 60,000 in the smallest, of 18 million in all. Those names can't have been their own regions'.
 
 A client avoids an edge for a second after a 503, and any edge passes on a full leader's 503. So one full leader soon makes a client avoid its whole region, and it then
 picked a random edge of the whole cluster. That edge asked its neighbours, then the catalog, and sent the request back across an ocean. This is inferred from those counts and the
 code, as the run did not log where requests went. A first try now stays in its region while any edge there answers.
+At [a tenth of the peak](peak-again.md#a-tenth-of-the-peak), the catalog was then asked for 2,000 names.
 
 ## Creates
 

@@ -96,11 +96,11 @@ The shares are of the edges' machines, and are [counted as before](where-the-tim
 | During the traffic | The full-size run | This one |
 | --- | --- | --- |
 | Failed, in regions of 15 or more edges | 28 to 44% | None |
-| Names that the catalog was asked for | 17 million, for 2 million databases | 1,994. All but 42 were of the region that had been evacuated |
-| Names that edges looked up, for each database | 16 | 0.8 |
+| Names that the catalog was asked for | 18 million, for 2 million databases | 1,994. All but 42 were of the region that had been evacuated |
+| Names that edges looked up, for each database | 11 | 0.8 |
 | Questions to other edges for each look-up, in the largest region | Up to 47 | 1.4, with its killed edge |
 | A release | 199 s | 4.7 s |
-| Calls to the lake, for each group and second | Not counted. The timers allowed over ten | 3.9 |
+| Calls to the lake, for each group and second | Not counted | About 4, to two lake nodes |
 
 ### What it doesn't show
 

@@ -38,3 +38,4 @@ These are from one loop for each edge, on six cores of a machine whose disk othe
 
 The heirs' workers had under 0.4 µs of each request, so most of that 3% is probably chance. A profile of a restart showed both survivors' loops full for as long as the third edge
 was away, with no function standing out, and the disk stalled for 130 ms before any fault. So this machine can't say what the changes gain.
+On [real machines](peak-again.md#one-region), a kill and a restart failed no request, and still missed their 30 ms. Those runs had no control without these changes.

@@ -97,7 +97,7 @@ Sending is the kernel's network code, whoever called it. The tunnel is the large
 Only 18 of the 342 loops were full. The median one computed for 55% of the time, and waited for a core for another 24%. Three things made that into an outage.
 
 - **Nobody knew the way.** An app server asks a random edge until it has learned a database's leader, and each edge must learn each name for itself. It does so by asking
-  all of its region's edges. So that cost grows with the square of a region. The catalog was asked too, for 9 million names in 100 s. Why so many reached it is not known.
+  all of its region's edges. So that cost grows with the square of a region. The catalog was asked too, for 9 million names in 100 s. [Clients had sent them to far regions](many-groups.md#why-the-catalog-was-asked), as we found later.
 - **The catalog's leader shared a full loop** in the largest region, and shed the cluster's own calls with the app's. One release took 199 s, so none took effect during the
   traffic. The evacuation never ended, and the driver failed rounds. So this run says nothing of releases at this size.
 - **One full edge held up all of a generator's requests.** A thread of it keeps at most 20,000 out, and those for a full edge stayed for up to a minute.
