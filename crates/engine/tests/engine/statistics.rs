@@ -1,9 +1,11 @@
 //! `ANALYZE`, among databases that share connections.
 
 use crate::support::*;
+use std::sync::Arc;
 use tidewater_engine::*;
 use tidewater_model::sql::{Access, Command, SqlRequest, Statement};
-use tidewater_model::{Code, Value, ValueRef};
+use tidewater_model::{Code, Value, ValueRef, Version};
+use tidewater_schema::{Migration, publish};
 
 const SCHEMA: &str = "CREATE TABLE notes(office, kind, job, body);
     CREATE INDEX by_job ON notes(job);
@@ -117,4 +119,31 @@ fn joins_and_later_indexes_and_tables_without_rowids_are_planned_well() {
     home.sql("CREATE INDEX by_kind ON notes(body, kind, office)").unwrap();
     let found = home.sql("SELECT job FROM notes WHERE body = 77 AND kind = 1").unwrap();
     assert_eq!(found, [[Value::from(15)]]);
+}
+
+#[test]
+fn a_locked_apps_older_client_may_run_it_and_an_upgrade_ignores_and_keeps_it() {
+    let release = |app: &mut App, sql: &str| {
+        let migration = Migration { sql: sql.into(), locked: Some(true), ..Migration::default() };
+        app.push(Arc::new(publish(app, &migration).unwrap()));
+    };
+    let (engine, mut app) = (Engine::new(), App::default());
+    release(&mut app, SCHEMA);
+    release(&mut app, "ALTER TABLE notes ADD later");
+    let [mut analysed, mut plain] = [(); 2].map(|()| Home::new(&engine, Some(app.clone())));
+    let older = SqlRequest { version: Some(Version(1)), ..single("ANALYZE") };
+    // The rows come in another order by each index.
+    let copy = "CREATE TABLE copies(body);
+        INSERT INTO copies SELECT body FROM notes WHERE office = 1 AND kind = 1 AND job IN (7, 8)";
+    for home in [&mut analysed, &mut plain] {
+        home.sql(&format!("{ROWS} 1, 1, (20000 - i) / 5, i, NULL FROM n")).unwrap();
+    }
+    analysed.request(older).unwrap().remove(0).unwrap();
+    assert!(is_quick(&mut analysed, 9));
+    let [copied, expected] = [&mut analysed, &mut plain].map(|home| {
+        release(home.app.as_mut().unwrap(), copy);
+        home.sql("SELECT rowid, body FROM copies").unwrap()
+    });
+    assert_eq!((copied.len(), copied), (10, expected));
+    assert!(is_quick(&mut analysed, 9) && !is_quick(&mut plain, 9));
 }
