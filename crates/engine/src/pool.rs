@@ -164,6 +164,12 @@ impl Pool {
         most_used.max_by_key(|(bytes, _)| *bytes).map(|(_, it)| it).unwrap_or_default()
     }
 
+    /// How many threads have lately run inline calls on a schema.
+    pub fn threads_with(&self, fingerprint: Fingerprint) -> usize {
+        let has_it = |shelf: &Shelf| shelf.by_key.keys().any(|key| key.fingerprint == fingerprint);
+        self.shelves().skip(1).filter(|shelf| has_it(&shelf.lock())).count()
+    }
+
     /// Closes those that have not been used since the last call.
     pub fn close_unused(&self) {
         let swept = self.swept.swap(self.clock.fetch_add(1, Relaxed) + 1, Relaxed);
@@ -206,7 +212,9 @@ impl Shelf {
 
 #[cfg(test)]
 mod tests {
-    use crate::{Context, Engine, MemoryPages};
+    use crate::header::Header;
+    use crate::{Budget, Context, Engine, MemoryPages};
+    use std::collections::BTreeSet;
     use tidewater_model::sql::{Command, SqlRequest, Statement};
 
     #[test]
@@ -224,5 +232,24 @@ mod tests {
             let idle = engine.0.pool.shelves[0].0.lock();
             assert_eq!((idle.by_key.len(), idle.bytes > 0), (usize::from(is_used), is_used));
         }
+    }
+
+    #[test]
+    fn each_thread_that_has_run_an_inline_call_is_counted_and_they_share_an_idle_connection() {
+        let (engine, mut pages) = (Engine::new(), MemoryPages::default());
+        let created = engine.create(Context::new(&mut pages, None)).unwrap();
+        pages.apply(&created.delta);
+        let request = SqlRequest::single(Statement::new("SELECT 1", Vec::new()));
+        let fingerprint = Header::decode(&pages.0[0]).unwrap().fingerprint;
+        let mut used = BTreeSet::new();
+        for budget in [Budget::Full, Budget::Inline, Budget::Inline, Budget::Inline] {
+            let run = || {
+                engine.run(&request, Context { budget, ..Context::new(&mut pages, None) });
+                (budget == Budget::Inline).then(super::own_shelf)
+            };
+            used.extend(std::thread::scope(|scope| scope.spawn(run).join().unwrap()));
+            assert_eq!(engine.0.pool.threads_with(fingerprint), used.len());
+        }
+        assert_eq!(engine.0.pool.shelves().map(|it| it.lock().count).sum::<usize>(), 1);
     }
 }

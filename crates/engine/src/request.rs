@@ -26,8 +26,6 @@ use tidewater_schema::Lens;
 
 /// The thread that serves requests parses no schema of an app with more tables than this.
 const NARROW_TABLES: usize = 16;
-/// One for the thread that serves requests, and one for a worker.
-const OPENED_AHEAD: usize = 2;
 
 pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Result<Done, Stop> {
     let (app, newest) = (context.app, version_to_reach(&context));
@@ -137,15 +135,16 @@ pub fn resume(
     })
 }
 
-/// Leaves connections in the pool for the clients of a version, with these statements prepared.
+/// Leaves `count` connections in the pool for the clients of a version, with these statements prepared.
 pub fn open_ahead(
     shared: &Shared,
     context: Context<'_>,
     (client, settings): (Version, Settings),
     texts: &[Box<str>],
+    count: usize,
 ) -> Result<(), Stop> {
     let (app, request) = (context.app, SqlRequest::default());
-    let all_rules = [(); OPENED_AHEAD].map(|()| rules(&request, &context));
+    let all_rules = Vec::from_iter((0..count).map(|_| rules(&request, &context)));
     Host::serve(context, |host| {
         commands::admit(&host.meter, &request)?;
         let lens = lens(host, app, Some(client), None)?;
