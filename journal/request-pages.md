@@ -99,3 +99,10 @@ The same run can't tell both changes of policy together from none: 0.96 waits a 
 [An earlier trial](one-read-for-a-miss.md) found nothing for `O_DIRECT`, by the cost of all servers. The first table shows 2.7 µs. But a machine with spare memory gains far more from the
 kernel's cache, and reads that go past it never show that it would help. So one block in 64 is always read through it, and the rest go past it while less than a quarter of that sample is found.
 A first rule went by all of the kernel's answers, with a bound of a twelfth. It made only 12% of reads direct, since one block that is found answers for several pages.
+
+## What was not measured
+
+- **Age.** No run of 15 minutes was made. In one of about 500,000 requests an edge, on an overloaded machine, waits fell from 1.0 a request to 0.6 as the cache settled. On real machines
+  an edge's reads of the disk, a checkpoint's included, rose from 37 to 70 MB a second over 600,000 writes, and the cause was not looked for.
+- **Stalls.** A burst of eviction is a quarter as long as it was, and large views are freed on a worker. Neither was timed.
+- **Releases.** One connection is now opened ahead for each thread that serves the app, up to four, where there was one for all.
