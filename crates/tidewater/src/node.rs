@@ -103,10 +103,8 @@ async fn start(net: Net) -> Result<Option<Running>> {
     if let Some(edge) = edge.clone().filter(|_| authority.needs_tokens()) {
         tokio::spawn(crate::earlier::take_from_homes(edge, revocations.clone()));
     }
-    // An edge is given two groups for each loop. Under `dev`, where all edges share a machine, one is enough.
-    let loops = edge.as_ref().map_or(1, |edge| edge.loops() as u16);
-    let loops = if net.config().dev.is_some() { loops.div_ceil(2) } else { loops };
-    let control = tidewater_control::Control::start(router.clone(), loops);
+    let pairs = edge.as_ref().map_or(1, |edge| edge.pairs_of_groups(&net));
+    let control = tidewater_control::Control::start(router.clone(), pairs);
     let spreading = revocations.clone();
     control.spread_erasures_with(move |db| {
         let revocations = spreading.clone();

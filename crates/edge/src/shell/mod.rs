@@ -52,7 +52,7 @@ const SERVICES: [Service; 5] =
 const STALL: Duration = Duration::from_millis(15);
 /// Past this many, the log and the links would fill before the loops do.
 const MOST_LOOPS: usize = 16;
-const DEV_LOOPS: usize = 2;
+const LOOPS_ON_ONE_MACHINE: usize = 2;
 const LOOK_FOR_MARK_EVERY: Duration = Duration::from_millis(250);
 const CATALOG_WAIT: Duration = Duration::from_secs(4);
 /// Set, an edge makes a checkpoint every few seconds, so that a short run meets copies. It is off as it
@@ -71,8 +71,12 @@ pub struct Edge {
 }
 
 impl Edge {
-    pub fn loops(&self) -> usize {
-        self.loops.len()
+    /// How many pairs of groups it should lead: one for each loop. A cluster on one machine is for trying
+    /// things out, and gets half as many, unless it is a real one that has been given its threads.
+    pub fn pairs_of_groups(&self, net: &Net) -> u16 {
+        let (cluster, loops) = (net.config(), self.loops.len() as u16);
+        let is_sized = cluster.dev.is_none() && cluster.edge.threads.is_some();
+        if is_on_one_machine(net) && !is_sized { loops.div_ceil(2) } else { loops }
     }
 
     /// For each loop, what its front door needs to have its sockets watched, and to ask for a turn.
@@ -240,12 +244,16 @@ fn report_peers(net: Net, loops: Arc<[Address]>, ends: EndsTheLoops) -> impl Fut
     }
 }
 
+/// Whether the whole cluster is, so that no edge has its cores to itself.
+fn is_on_one_machine(net: &Net) -> bool {
+    net.config().dev.is_some() || net.my_config().loopback().is_some()
+}
+
 fn config(net: &Net) -> io::Result<Config> {
     let (cluster, node) = (net.config(), net.my_config());
     let stats = rustix::fs::statvfs(&node.dir)?;
-    // The edges of a `dev` cluster share one machine.
     let cores = std::thread::available_parallelism()?.get();
-    let cores = if cluster.dev.is_some() { cores.min(DEV_LOOPS) } else { cores };
+    let cores = if is_on_one_machine(net) { cores.min(LOOPS_ON_ONE_MACHINE) } else { cores };
     let mut config = Config {
         loops: cluster.edge.threads.map_or(cores, usize::from).clamp(1, MOST_LOOPS),
         lakes: lakes(net),
