@@ -64,7 +64,7 @@ Two more ways led there. A folder that was put back had an older id. And a power
 | Skip ahead by the clock | Every new committer does so already. It takes a commit, and here the store takes none |
 | Tell a higher id than the store's, with no commit | That id would later be among the skipped ones, so a query at it would lose its answer within retention |
 | Trust only what a running process remembers | A lake that restarts on a full store would refuse every query of the present, which the manual promises to answer |
-| Keep the id in memory that outlives the process, such as `/dev/shm` | No backup has that. But a new container has none either, so it comes to the option above |
+| Keep the id in memory that outlives the process, such as `/dev/shm` | No backup has that. But a new container has none either, so by itself it comes to the option above. It was added beside the file later |
 | **Count a node as silent unless its file is as it left it** | It takes no new message, and the file needs no sync any more |
 
 8. The file names the machine's boot and the time of its last write. One that is missing or damaged, is from another boot, or was changed later, counts as none.
@@ -75,10 +75,13 @@ The price is that a full store's newest snapshot is refused once all lake machin
 
 ### What is left
 
-Take two runs on a store that takes no puts, with lake nodes that are cut off from the edges:
+We first thought that a file system which is rolled back in place could not be told from a restart. An independent tester showed that to be wrong twice over. Renaming an earlier folder back was
+enough to make the id fall, from 8,193 to 3,073. And the machine's memory outlasts both, so it can tell. The id is now also noted in `/dev/shm`, and a file that is behind that note counts as none.
 
-- **A.** The lake commits 12, and its nodes are restarted.
-- **B.** It commits 12 and 13, and its nodes are stopped. The store goes back to 12. So does each lake node's file system, in place and with no reboot, as by `zfs rollback`. The nodes are started.
+Now take two runs on a store that takes no puts. The lake nodes are cut off from the edges until the query.
 
-The store, the edges, the files with their times, and the boot are the same in both. The manual promises the answer 12 in A, and in B that is a fall. This is no proof that nothing can help, since
-a refusal is safe in both. It shows that the only cure is to refuse A, which is an ordinary restart. So B is among the limits of disks that are put back, where nothing newer is left to compare with.
+- **A.** The lake commits 12. Its nodes are started again in new containers, on the same volumes and machines.
+- **B.** It commits 12 and 13. The store goes back to 12, and so does each volume, by its blocks. The nodes are started in new containers.
+
+The store, the edges, the files with their times, the boot and the empty memory are the same in both. The manual promises the answer 12 in A, which is an ordinary restart, and in B that is a fall. So B is among the
+limits of disks that are put back, where nothing newer is left to compare with. A virtual machine that is put back with its memory is the same.
