@@ -52,6 +52,8 @@ const SERVICES: [Service; 5] =
 const STALL: Duration = Duration::from_millis(15);
 /// Past this many, the log and the links would fill before the loops do.
 const MOST_LOOPS: usize = 16;
+/// Each loop brings further groups, which make a recovery longer. So more than this must be asked for.
+const LOOPS_BY_DEFAULT: usize = 8;
 const LOOPS_ON_ONE_MACHINE: usize = 2;
 const LOOK_FOR_MARK_EVERY: Duration = Duration::from_millis(250);
 const CATALOG_WAIT: Duration = Duration::from_secs(4);
@@ -253,7 +255,8 @@ fn config(net: &Net) -> io::Result<Config> {
     let (cluster, node) = (net.config(), net.my_config());
     let stats = rustix::fs::statvfs(&node.dir)?;
     let cores = std::thread::available_parallelism()?.get();
-    let cores = if is_on_one_machine(net) { cores.min(LOOPS_ON_ONE_MACHINE) } else { cores };
+    let cores =
+        cores.min(if is_on_one_machine(net) { LOOPS_ON_ONE_MACHINE } else { LOOPS_BY_DEFAULT });
     let mut config = Config {
         loops: cluster.edge.threads.map_or(cores, usize::from).clamp(1, MOST_LOOPS),
         lakes: lakes(net),
