@@ -100,6 +100,10 @@ The target of 8,000 within 10 ms is missed, and eight loops were not measured ag
   request, after the clock had jumped. An untouched leader now does that one step in each burst.
 - **The planted bug of an unshown term went unnoticed** for some minutes of seeds. It needs a read at a replaced leader, by way of a member of the new term, within a fraction of a second. An ending now does just that.
 - **The log's thread first stopped the node itself** on an error. A test that deleted its folder as it ended then killed its whole process. The error goes through a loop again.
+- **The default took every core, also for edges that share a machine.** A test's cluster on 32 cores had 96 groups in a region. Several such clusters overloaded the machine, and reseeds, which go group by group, ran out of time.
+  An edge at a loopback address is now sized as under `dev`.
+- **Of 2,500 further seeds, two failed, both in purges.** In one, a node with a single loop had begun a new ledger just as the purge condemned its files, and waited for that ledger for ever. In the other, the
+  simulated driver didn't say that the purge was open, as the real one does. Both are mended.
 
 ## What to try next
 
