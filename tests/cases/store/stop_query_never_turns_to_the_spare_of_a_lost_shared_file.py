@@ -23,7 +23,9 @@ def twins() -> list[list[str]]:
 
 
 with lake_on(store, 1) as c:
-    c.publish("field", 1, "".join(f"CREATE TABLE {t}(id INTEGER PRIMARY KEY, note BLOB);" for t in TABLES))
+    c.publish(
+        "field", 1, "".join(f"CREATE TABLE {t}(id INTEGER PRIMARY KEY, note BLOB);" for t in TABLES)
+    )
     names = create_many(c, "field", 10)
     fill = count_to(200) + "REPLACE INTO {} SELECT i, randomblob(300) FROM n"
     run_all(c, ((name, *map(fill.format, TABLES)) for name in names))
