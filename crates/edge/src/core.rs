@@ -95,7 +95,7 @@ impl Core {
         let engine = Engine::for_homes(config.idempotency_key_life, pool_bytes);
         let (upgrade_memory, rounds) = (UpgradeMemory::new(&config), Rounds::new(config.loops));
         let (local, mut seeds) = (LocalGroups::default(), StdRng::seed_from_u64(config.raft.seed));
-        let tallies: [Tally; 9] = Default::default();
+        let (tallies, queued_calls): ([Tally; 9], Tally) = Default::default();
         let empty = |raft| {
             let [doubting_folder, slow_requests, sending_groups, rest @ ..] = tallies.clone();
             let [applied_bytes, large_bytes, staged_bytes, failing_disk, groups_led, replicas] =
@@ -137,7 +137,7 @@ impl Core {
                 eviction: Eviction::default(),
                 handovers: Handovers::default(),
                 purging: purging.clone(),
-                queue: Queue::new(),
+                queue: Queue::new(queued_calls.clone()),
                 is_log_short: false,
                 local: local.clone(),
                 reliability: Reliability::default(),

@@ -19,8 +19,8 @@ pub struct OverloadLimits {
     pub deadline: Duration,
     /// The same at other times. A call that waits longer shows that there is an overload.
     pub patience: Duration,
-    /// So does a queue of this length, if it has stood for two deadlines and isn't draining. A longer
-    /// one would fill the app servers' connections, where light databases would then wait too.
+    /// So does a queue that has stood for two deadlines and isn't draining, once the node's loops together
+    /// have this many calls waiting. More would fill the app servers' connections, where light databases would then wait too.
     pub flood_calls: usize,
 }
 
@@ -53,15 +53,21 @@ struct Stretch {
 }
 
 impl Overload {
-    /// For a burst that uses the queue, which still has `length` calls of earlier bursts.
-    pub fn begin_burst(&mut self, now: Duration, length: usize, limits: &OverloadLimits) {
+    /// For a burst that uses the queue, which still has `length` calls of earlier bursts. All of the node's
+    /// loops have `in_all`.
+    pub fn begin_burst(
+        &mut self,
+        now: Duration,
+        [length, in_all]: [usize; 2],
+        limits: &OverloadLimits,
+    ) {
         self.clock += (now - std::mem::replace(&mut self.last_burst, now)).min(limits.deadline);
         let Stretch { began, bursts, begun_calls, first_length } = self.stretch;
         if length == 0 {
             self.stretch = Stretch { began: self.clock, ..Stretch::default() };
         } else if self.clock >= began + limits.deadline && bursts >= BURSTS_IN_A_STRETCH {
             let is_fed = first_length.is_some_and(|first| length + begun_calls / 2 >= first);
-            if is_fed && length >= limits.flood_calls {
+            if is_fed && in_all >= limits.flood_calls {
                 self.prolong();
             }
             let first_length = Some(length);
@@ -106,7 +112,7 @@ mod tests {
         let (mut overload, mut length) = (Overload::default(), 0);
         (0..1000).find_map(|burst| {
             let now = Duration::from_millis(gap * burst);
-            overload.begin_burst(now, length, &OverloadLimits::default());
+            overload.begin_burst(now, [length; 2], &OverloadLimits::default());
             let begun = (length + arrivals(burst)).min(48);
             length = length + arrivals(burst) - begun;
             overload.end_burst(begun);
@@ -124,14 +130,25 @@ mod tests {
     }
 
     #[test]
+    fn short_queues_are_an_overload_if_the_nodes_loops_have_many() {
+        let mut overload = Overload::default();
+        for burst in 0..50 {
+            let now = Duration::from_millis(5 * burst);
+            overload.begin_burst(now, [500, 4000], &OverloadLimits::default());
+            overload.end_burst(48);
+        }
+        assert!(overload.is_on());
+    }
+
+    #[test]
     fn a_stall_uses_up_little_of_a_calls_patience_and_an_overload_ends() {
         let (mut overload, limits) = (Overload::default(), OverloadLimits::default());
-        overload.begin_burst(Duration::from_secs(60), 5, &limits);
+        overload.begin_burst(Duration::from_secs(60), [5; 2], &limits);
         assert_eq!(overload.clock(), limits.deadline);
         assert_eq!(overload.deadlines_if_due(&limits), Some([limits.patience, LONGEST_WAIT]));
         overload.prolong();
         for (seconds, deadline) in [(61, limits.deadline), (62, limits.patience)] {
-            overload.begin_burst(Duration::from_secs(seconds), 5, &limits);
+            overload.begin_burst(Duration::from_secs(seconds), [5; 2], &limits);
             assert_eq!(overload.deadlines_if_due(&limits), Some([deadline, LONGEST_WAIT]));
         }
     }

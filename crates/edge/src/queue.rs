@@ -9,6 +9,7 @@ use crate::env::CallId;
 use crate::fair_queue::{FairQueue, Share};
 use crate::group::Group;
 use crate::overload::Overload;
+use crate::tally::Tally;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::follow::Follow;
@@ -31,14 +32,16 @@ pub(crate) struct Queue {
     arrived: Vec<Queued>,
     /// The calls that wait for a later burst.
     waiting: FairQueue<Queued>,
+    /// How many those are, as of each loop's last burst.
+    lengths: Tally,
     overload: Overload,
     forgot: Duration,
 }
 
 impl Queue {
-    pub fn new() -> Self {
+    pub fn new(lengths: Tally) -> Self {
         let (arrived, overload, forgot) = Default::default();
-        Self { arrived, waiting: FairQueue::new(), overload, forgot }
+        Self { arrived, waiting: FairQueue::new(), lengths, overload, forgot }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -66,6 +69,7 @@ impl Core {
             self.begin_in_turns(&mut calls);
         }
         self.queue.arrived = calls;
+        self.queue.lengths.set(self.queue.waiting.len() as u64);
     }
 
     fn begin_while_quotas_last(&mut self, calls: &mut Vec<Queued>) {
@@ -85,7 +89,8 @@ impl Core {
     fn take_in(&mut self, calls: &mut Vec<Queued>) {
         metrics::counter!("tidewater_full_turns_total").increment(1);
         let (queue, now) = (&mut self.queue, self.env.now.steady);
-        queue.overload.begin_burst(now, queue.waiting.len(), &self.env.config.overload);
+        let lengths = [queue.waiting.len(), queue.lengths.total() as usize];
+        queue.overload.begin_burst(now, lengths, &self.env.config.overload);
         if now >= queue.forgot + FORGET_EVERY {
             queue.forgot = now;
             queue.waiting.forget_idle();
