@@ -346,6 +346,11 @@ impl Core {
         self.env.raft.abdicate();
     }
 
+    /// See [`Raft::leave_notes`].
+    pub fn leave_notes(&mut self) -> bool {
+        self.env.raft.leave_notes()
+    }
+
     /// Whether this loop has the group, and has not heard that it is written off.
     pub fn may_serve(&self, group: GroupId) -> bool {
         self.groups.contains_key(&group) && !self.env.raft.is_written_off(group)

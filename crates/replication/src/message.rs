@@ -1,9 +1,10 @@
 //! What nodes say to each other, in [batches](crate::batch).
 
-use crate::group::Trust;
+use crate::group::{AboutNote, Trust};
 use crate::incarnation::History;
 use crate::{Base, IncarnationId, Index, LogId, Round};
 use serde::{Deserialize, Serialize};
+use tidewater_model::updates::Since;
 use tidewater_model::{NodeId, Term};
 
 /// Which log a message speaks from.
@@ -45,6 +46,7 @@ pub(crate) enum Message {
     Parted {
         run: Option<u32>,
     },
+    Note(Since<4, AboutNote>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

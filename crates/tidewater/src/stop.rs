@@ -54,6 +54,9 @@ impl Running {
             tracing::warn!("stopping, as the last requests or the spares take too long");
             return self.net.cut_short_and_close(self.seats.empty()).await;
         }
+        if let Some(edge) = &self.edge {
+            edge.leave_notes().await;
+        }
         self.net.close().await;
     }
 }

@@ -54,6 +54,8 @@ const STALL: Duration = Duration::from_millis(15);
 const MOST_LOOPS: usize = 16;
 const LOOPS_ON_ONE_MACHINE: usize = 2;
 const LOOK_FOR_MARK_EVERY: Duration = Duration::from_millis(250);
+/// For a round trip to another region, and some to spare.
+const NOTES_TIME: Duration = Duration::from_secs(1);
 const CATALOG_WAIT: Duration = Duration::from_secs(4);
 /// Set, an edge makes a checkpoint every few seconds, so that a short run meets copies. It is off as it
 /// writes each page far more often. Turn it on in fault runs. See journal/fault-run.md.
@@ -109,6 +111,17 @@ impl Edge {
             handed_over
         };
         join_all(self.loops.iter().map(hand_over)).await;
+    }
+
+    /// The very last step of a clean stop, as a group takes no further part once it has [left its
+    /// note](Core::leave_notes). It takes no time unless a member is away.
+    pub async fn leave_notes(&self) {
+        let leaving = async {
+            while self.ask_all(Core::leave_notes).await.any(|waits| waits) {
+                tokio::time::sleep(NOTES_TIME / 40).await;
+            }
+        };
+        let _ = tokio::time::timeout(NOTES_TIME, leaving).await;
     }
 
     /// See [`Core::take_revocations`].

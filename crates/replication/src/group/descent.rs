@@ -144,6 +144,7 @@ impl RaftGroup {
         message: &Message,
         cx: &mut Context,
     ) -> Admission {
+        self.notes.hear(from, message);
         self.descent.peers.insert(from, sender.incarnation);
         if let Some(history) = &sender.history {
             self.descent.served.insert(from, (history.served, cx.now));

@@ -5,9 +5,12 @@
 //! Until it has the floor, the node follows a leader but counts towards nothing. From then on it
 //! votes only for a log that reaches the floor, and only in a later term.
 //!
+//! After a clean stop, its [note](super::note) may spare it the answer of a member that is away.
+//!
 //! It doesn't wait for a member that it has been told is dead, and so it never makes a majority
 //! with that one either, should it return. A node that has not been told does both.
 
+use super::note::Note;
 use super::{RaftGroup, Role, Word};
 use crate::context::Context;
 use crate::message::{Floor, Message};
@@ -16,8 +19,8 @@ use crate::{Base, LogId, timing};
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewater_model::NodeId;
 use tidewater_model::planted::planted;
+use tidewater_model::{NodeId, Term};
 
 pub(super) struct ComingBack {
     nonce: u64,
@@ -26,6 +29,8 @@ pub(super) struct ComingBack {
     answers: BTreeMap<NodeId, Floor>,
     /// A leader has said that its answer is enough.
     admitted: bool,
+    /// The member that has given back this one's note. Its answer is enough.
+    note_holder: Option<NodeId>,
     /// The last leader or candidate to call that has not answered.
     unasked_caller: Option<NodeId>,
     ask_at: Duration,
@@ -47,6 +52,7 @@ impl RaftGroup {
             nonce: cx.rng.random(),
             answers: BTreeMap::new(),
             admitted: false,
+            note_holder: None,
             unasked_caller: None,
             ask_at: cx.now,
         });
@@ -103,6 +109,7 @@ impl RaftGroup {
         let has_majority =
             2 * logs.filter(|last| *last != LogId::default()).count() > members.len();
         members.retain(|node| *node != cx.config.me && !back.answers.contains_key(node));
+        members.retain(|node| back.note_holder.is_none_or(|holder| holder == *node));
         members.retain(|node| self.write_off.waits_for(*node, has_majority, cx));
         members
     }
@@ -179,6 +186,7 @@ impl RaftGroup {
     }
 
     pub(super) fn on_ask_floor(&mut self, from: NodeId, nonce: u64, cx: &mut Context) {
+        self.return_note(from, nonce, cx);
         self.send(from, Message::Floor(self.own_floor(nonce, cx)), cx);
         self.tell_if_removed(from, LogId::default(), cx);
         if let Role::Leader(leader) = &mut self.role {
@@ -190,6 +198,31 @@ impl RaftGroup {
             && learner.admission.is_none_or(|(asked, _)| asked != nonce)
         {
             learner.admission = Some((nonce, self.rounds.ask()));
+        }
+    }
+
+    /// A disk that is older than the note waits for every member, as any other does.
+    pub(super) fn take_note(&mut self, from: NodeId, nonce: u64, note: Note, cx: &mut Context) {
+        let is_trimmed = note.last.index < self.log.start().index;
+        let is_current = self.log.last() >= note.last
+            && (is_trimmed || self.log.contains(note.last))
+            && !self.is_written_off();
+        let is_asked = |back: &&mut ComingBack| back.nonce == nonce && back.note_holder.is_none();
+        let Some(back) = self.coming_back.as_mut().filter(is_asked).filter(|_| is_current) else {
+            return;
+        };
+        count("note_taken");
+        back.note_holder = Some(from);
+        self.pass_term(note.term, cx);
+    }
+
+    /// For a term in which an earlier run may have voted.
+    fn pass_term(&mut self, term: Term, cx: &mut Context) {
+        if term > self.term {
+            self.stand_down(term, cx);
+        }
+        if term == self.term {
+            self.voted_for.get_or_insert(cx.config.me);
         }
     }
 
@@ -247,12 +280,7 @@ impl RaftGroup {
         }
         back.ask_at = cx.now;
         cx.wake_by(cx.now);
-        if term > self.term {
-            self.stand_down(term, cx);
-        }
-        if term == self.term {
-            self.voted_for.get_or_insert(cx.config.me);
-        }
+        self.pass_term(term, cx);
         if is_behind {
             count("behind_the_floor");
         }

@@ -8,12 +8,14 @@ mod follower;
 mod laggards;
 mod leader;
 mod membership;
+mod note;
 mod rounds;
 mod vouching;
 mod write_off;
 
 pub(crate) use descent::{Admission, FRESH_FOR};
 pub(crate) use floor::floor_after_leaving;
+pub(crate) use note::AboutNote;
 pub(crate) use vouching::Trust;
 pub use vouching::Word;
 
@@ -30,6 +32,7 @@ use election::Candidate;
 use floor::ComingBack;
 use follower::Follower;
 use leader::Leader;
+use note::Notes;
 use rounds::Rounds;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -65,6 +68,7 @@ pub(crate) struct RaftGroup {
     promised: Option<(NodeId, u64)>,
     role: Role,
     coming_back: Option<ComingBack>,
+    notes: Notes,
     rounds: Rounds,
     vouching: Vouching,
     write_off: WriteOff,
@@ -117,6 +121,7 @@ impl RaftGroup {
             promised: None,
             role: Role::Follower(Follower::default()),
             coming_back: None,
+            notes: Notes::default(),
             rounds: Rounds::default(),
             vouching: Vouching::default(),
             write_off: WriteOff::default(),
@@ -153,6 +158,9 @@ impl RaftGroup {
         entries: Vec<Entry>,
         cx: &mut Context,
     ) {
+        if self.notes.has_left {
+            return;
+        }
         match message {
             Message::Append(append) => self.on_append(from, append, entries, cx),
             Message::Ack(ack) => self.on_ack(from, ack, cx),
@@ -162,12 +170,16 @@ impl RaftGroup {
             Message::AskFloor { nonce } => self.on_ask_floor(from, nonce, cx),
             Message::Floor(floor) => self.on_floor(from, floor, cx),
             Message::WrittenOff => self.on_written_off(from, cx),
+            Message::Note(about) => self.on_note(from, about, cx),
             Message::Removed(_) | Message::Parted { .. } => {}
         }
     }
 
     /// Fires timers. Heartbeats go on the node's `beat`, so that all groups' share one batch.
     pub fn tick(&mut self, beat: bool, cx: &mut Context) {
+        if self.notes.has_left {
+            return;
+        }
         self.tell_of_write_off(cx);
         self.review_touch(cx);
         self.review_pause(cx);

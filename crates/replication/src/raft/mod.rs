@@ -489,6 +489,14 @@ impl Raft {
         }
     }
 
+    /// The last step of a clean stop. In each group that has a member away, it leaves a note with the other,
+    /// so that the next run needn't wait for the first. Returns whether to call it again shortly.
+    pub fn leave_notes(&mut self) -> bool {
+        let offers =
+            self.groups().into_iter().filter_map(|id| self.with(id, RaftGroup::offer_note));
+        offers.filter(|is_offered| *is_offered).count() > 0
+    }
+
     pub fn has_abdicated(&self) -> bool {
         self.cx.abdicated
     }

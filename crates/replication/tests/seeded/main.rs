@@ -2,6 +2,7 @@
 
 mod cluster;
 mod fitness;
+mod notes;
 #[path = "../../../tidewater/tests/cluster/open_bug.rs"]
 mod open_bug;
 mod scenarios;

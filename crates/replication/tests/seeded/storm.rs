@@ -146,11 +146,15 @@ impl Storm {
 }
 
 /// `RAFT_SEEDS=first..end` runs others.
-#[test]
-fn committed_entries_survive_and_reads_are_fresh() {
+pub fn seeds() -> std::ops::Range<u64> {
     let seeds = std::env::var("RAFT_SEEDS").unwrap_or("0..150".into());
     let (first, end) = seeds.split_once("..").expect("RAFT_SEEDS is a range, such as 7..8");
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn committed_entries_survive_and_reads_are_fresh() {
+    for seed in seeds() {
         assert!(
             catch_unwind(|| run(seed)).is_ok(),
             "replay: RAFT_SEEDS={seed}..{} cargo test -p tidewater-replication committed_entries",
