@@ -14,7 +14,7 @@
   must carry it. So once one or two writes have kept a round from gaining, the next round takes none, and a write that is waiting gives its lock to the seal.
   On a link of one parcel in 7 s, the longest read now takes 7 s, and 15 writes go through in the 223 s of the move.
 - **Cost and limits:** Such a database's writes are refused while its last writes cross the link. They can't all be taken if the move is to end. So
-  `a_database_whose_single_writes_outrun_its_link_moves_without_a_long_seal` now times reads, where it timed writes. No write waits for a target that is busy or silent.
+  `a_database_whose_single_writes_outrun_its_link_moves_without_a_long_seal` now times reads too, and is still expected to fail on writes. No write waits for a target that is busy or silent.
 - **Tests:** `a_database_that_is_written_faster_than_its_link_carries_is_not_sealed_for_long`, which saw 114 s of silence without the fix, and the case
   `stop_move_over_a_narrow_link_seals_a_busy_database_for_over_30_s`.
 

@@ -33,6 +33,15 @@ def told(stream: Stream, request: Json) -> str:
     return marks + (" closed" if state["response"]["is_autocommit"] else " open")
 
 
+def errors(stream: Stream, request: Json) -> list[str]:
+    """The codes with which it or its steps failed."""
+    [result] = stream.post([request])
+    if result["type"] != "ok":
+        return [result["error"]["code"]]
+    steps = result["response"].get("result", {}).get("step_errors", [])
+    return [error["code"] for error in steps if error]
+
+
 FAILED = {"type": "error", "step": 0}
 # Each runs in a transaction that has one insert. The number is how many rows it commits.
 ANSWERS = [
@@ -77,9 +86,10 @@ with cluster("--lakes", 1) as c, ThreadPoolExecutor() as pool:
         other = pool.submit(attempt, c, "acme", "INSERT INTO jobs VALUES (2)", 0)
         # Its new transaction is rolled back once the other has waited 5 s, and no sooner.
         began = time.monotonic()
-        while not other.done() and "!" not in told(stream, chain):
+        while not (codes := errors(stream, chain)) and not other.done():
             pass
-        assert time.monotonic() > began + 4
+        codes = codes or errors(stream, chain)
+        assert set(codes) == {"CONFLICT"} and time.monotonic() > began + 4, codes
         stream.post([{"type": "close"}])
         if other.result() != []:
             finish(False, f"beside a {chain['type']}, another write got {other.result()}")

@@ -583,6 +583,7 @@ fn a_database_whose_single_writes_outrun_its_link_moves_without_a_long_seal() {
     let (moving, began) = (fleet.send(A, move_to(B, DB)), fleet.now().steady);
     let rewrite = || request("UPDATE t SET body = randomblob(500)");
     let (mut write, mut written, mut longest_read) = (fleet.send_sql(A, DB, rewrite()), 0, 0.0);
+    let (mut written_at, mut silence) = (began, Duration::ZERO);
     while !fleet.is_answered(moving) {
         assert!(fleet.now().steady < began + Duration::from_secs(900), "it never moves");
         // A read is refused after 10 s of the seal.
@@ -590,10 +591,13 @@ fn a_database_whose_single_writes_outrun_its_link_moves_without_a_long_seal() {
         while code(&fleet.run(A, DB, request("SELECT count(*) FROM t"))).is_some() {}
         longest_read = (fleet.now().steady - asked).as_secs_f64().max(longest_read);
         fleet.wait(5.0);
+        silence = silence.max(fleet.now().steady - written_at);
         if fleet.is_answered(write) {
             let reply = fleet.reply(write);
             assert!(code(&reply).is_none_or(|it| it == Code::Unavailable), "{reply:?}");
-            written += u32::from(reply.is_ok());
+            if reply.is_ok() {
+                (written, written_at) = (written + 1, fleet.now().steady);
+            }
             write = fleet.send_sql(A, DB, rewrite());
         }
     }
@@ -601,4 +605,7 @@ fn a_database_whose_single_writes_outrun_its_link_moves_without_a_long_seal() {
     assert!(longest_read < 30.0 && written > 0, "it took no read for {longest_read} s");
     fleet.lake.down = false;
     fleet.check_lake(B, DB);
+    crate::open_bug::fails_with("it took no write", || {
+        assert!(silence < Duration::from_secs(30), "it took no write for {silence:?}");
+    });
 }
