@@ -124,9 +124,11 @@ impl World {
             CleanStop => {
                 self.with_loops(node, Core::abdicate);
                 let (process, wait) = (self.process(node), self.about(ms(200)));
-                self.after_in(process, wait * 3 / 4, move |world| {
-                    _ = world.with_loops(node, Core::leave_notes);
-                });
+                if self.plan.leaves_notes {
+                    self.after_in(process, wait * 3 / 4, move |world| {
+                        _ = world.with_loops(node, Core::leave_notes);
+                    });
+                }
                 self.after_in(process, wait, move |world| {
                     world.kill(node);
                     world.after(lasts.min(LONG), move |world| world.start(node));

@@ -15,6 +15,7 @@ pub async fn run(sim: &Sim) {
         plan.edge.burst_calls = pick(&mut world.rng, &[1, 3]);
         plan.edge.overload = OverloadLimits { deadline: ms(10), patience: ms(80), flood_calls: 8 };
         (plan.burst_time, plan.slowness) = (ms(pick(&mut world.rng, &[3, 8])), 1);
+        plan.leaves_notes = true;
         // In an outage, every read must be answered.
         if plan.story == Story::Outage {
             plan.story = Story::Storm;

@@ -46,6 +46,8 @@ pub struct Plan {
     pub operator_gap: Duration,
     /// In a storm, how long an edge that has calls is busy after each burst.
     pub burst_time: Duration,
+    /// Whether a clean stop lasts long enough for the edge to leave its notes.
+    pub leaves_notes: bool,
     pub edge: Config,
 }
 
@@ -81,6 +83,7 @@ impl Plan {
             think_time: ms(pick(rng, &[100, 200, 500])),
             operator_gap: ms(pick(rng, &[300, 1000, 4000])),
             burst_time: Duration::ZERO,
+            leaves_notes: false,
             edge: edge_config(rng, story, lakes.clone()),
             lakes,
         }
