@@ -14,6 +14,7 @@ use crate::testimony::Inquiry;
 use bytes::Bytes;
 use std::time::Duration;
 use tidewater_model::home::{LocalGroups, LocalView};
+use tidewater_model::planted::planted;
 use tidewater_model::{NodeId, Term};
 use tidewater_replication::LogId;
 
@@ -33,6 +34,8 @@ pub struct Group {
     pub hints: Hints,
     /// The region given when this node founded the group, if it did since it started.
     pub founded_in: Option<String>,
+    /// Whether the end of the burst must look at it. Most bursts touch few of a loop's groups.
+    pub is_stirred: bool,
     leader: Option<Box<Leader>>,
     orphans: Orphans,
     /// What the router was last told.
@@ -55,6 +58,7 @@ impl Group {
             inquiry: Inquiry::default(),
             inheritance: Inheritance::default(),
             founded_in: None,
+            is_stirred: true,
             leader: None,
             orphans,
             hints: Hints::default(),
@@ -97,7 +101,8 @@ impl Group {
     }
 
     pub fn home<'a>(&'a mut self, env: &'a mut Env) -> Option<Home<'a>> {
-        let Self { replica, repairs, leader, .. } = self;
+        let Self { replica, repairs, leader, is_stirred, .. } = self;
+        *is_stirred = true;
         Some(Home { env, replica, repairs, leader: leader.as_mut()? })
     }
 
@@ -139,10 +144,10 @@ impl Group {
         if was_halted && !self.replica.state.lineage.is_halted() && self.is_leading() {
             env.raft.vouch(self.replica.id);
         }
-        env.applied_bytes +=
-            data.len() as u64 + std::mem::take(&mut self.replica.buffer.new_schema_bytes);
-        env.applied_bytes += std::mem::take(&mut self.replica.new_copied_bytes);
-        env.large_bytes += std::mem::take(&mut self.replica.new_large_bytes);
+        let schemas = std::mem::take(&mut self.replica.buffer.new_schema_bytes);
+        let copied = std::mem::take(&mut self.replica.new_copied_bytes);
+        env.applied_bytes.add(data.len() as u64 + schemas + copied);
+        env.large_bytes.add(std::mem::take(&mut self.replica.new_large_bytes) as u64);
         self.give_up_orphans_if_stopped(env);
         self.orphans.committed(env, self.replica.id, id);
         match self.home(env) {
@@ -230,7 +235,9 @@ impl Group {
     }
 
     pub fn propose(&mut self, env: &mut Env) {
-        if let Some(mut home) = self.home(env) {
+        if !self.is_stirred {
+            self.leader.iter_mut().for_each(|leader| leader.log.follow_clock(env));
+        } else if let Some(mut home) = self.home(env) {
             home.propose();
         }
     }
@@ -297,9 +304,11 @@ impl Group {
     pub fn show(&mut self, env: &Env, local: &LocalGroups) {
         let id = self.replica.id;
         let view = env.raft.witness(id).map(|term| LocalView { term, leader: env.raft.leader(id) });
-        if view != self.shown {
-            self.shown = view;
-            local.set(id, view);
+        let before = std::mem::replace(&mut self.shown, view);
+        match before.zip(view).filter(|_| planted("send-an-unshown-term")) {
+            Some((old, new)) if old.term != new.term => local.set(id, before),
+            None if view != before => local.set(id, view),
+            _ => {}
         }
     }
 }

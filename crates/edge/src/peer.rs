@@ -83,6 +83,10 @@ impl PeerMessage {
         matches!(self.body, Body::Offer(_) | Body::Answer { .. })
     }
 
+    pub fn group(&self) -> GroupId {
+        self.group
+    }
+
     /// A name for what it is, for a simulation to count.
     pub fn kind(&self) -> &'static str {
         match &self.body {

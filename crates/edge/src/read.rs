@@ -3,6 +3,7 @@
 use crate::home::ReadId;
 use bytes::Bytes;
 use std::{io, sync::Arc};
+use tidewater_model::GroupId;
 use tidewater_replication::File;
 
 /// A read that some requests wait for. Reads may end in any order.
@@ -15,6 +16,12 @@ pub struct Read {
 pub struct FinishedRead {
     pub(crate) id: ReadId,
     pub(crate) bytes: io::Result<Bytes>,
+}
+
+impl FinishedRead {
+    pub(crate) fn group(&self) -> GroupId {
+        self.id.group()
+    }
 }
 
 impl Read {

@@ -68,7 +68,7 @@ pub(crate) enum Traffic {
     Bulk,
     /// As `Bulk`, and its bytes are moved by a thread that serves no requests.
     Copy,
-    /// As `Fast`, for the calls of one of 0.4.1's further serving threads.
+    /// As `Fast`, for one of an edge's further serving threads: see [`Lane`](crate::Lane).
     Thread(u16),
     /// As `Copy`, for the clients' requests and replies that their own connection has no room for.
     Overflow,

@@ -2,6 +2,7 @@
 //!
 //! The service sees each as a call of its own. The replies go back together, once the last has come.
 
+use crate::frame::Traffic;
 use crate::{CallError, Incoming, Net, Responder, Service, frame};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -31,7 +32,10 @@ impl Net {
                 let whole = Arc::new(Whole { responder, replies: vec![None; parts.len()].into() });
                 for (place, part) in parts.into_iter().enumerate() {
                     let responder = Responder::part(whole.clone(), place);
-                    net.deliver(Incoming { from, service, body: body.slice_ref(part), responder });
+                    net.deliver(
+                        Incoming { from, service, body: body.slice_ref(part), responder },
+                        Traffic::Fast,
+                    );
                 }
             }
         };

@@ -71,6 +71,9 @@ fn the_promises_hold_under_faults() {
         "counter: raft_steps parted",
         "counter: raft_steps recall",
         "counter: raft_steps truncate",
+        "edge: 1 loops",
+        "edge: 4 loops",
+        "edge: loops shared a sync",
         "ending: AnotherClustersStore",
         "ending: EdgesPutBack",
         "ending: LaggardMissesManyElections",
@@ -106,6 +109,7 @@ fn the_promises_hold_under_faults() {
         "statement: SCHEMA_LOCKED",
         "update: finalized",
         "update: finalizer killed half way",
+        "write-off: the edges were told",
     ] {
         while !reached.contains_key(path) {
             assert!(!further.is_empty(), "no seed reached \"{path}\"");
@@ -172,6 +176,26 @@ mod planted {
         {
             is_caught(bug, &["P1", "P3"]);
         }
+    }
+
+    #[test]
+    fn p1_a_loop_acknowledges_nothing_before_the_shared_sync() {
+        is_caught("ack-before-the-shared-sync", &["P1", "P3"]);
+    }
+
+    #[test]
+    fn p1_a_segment_stays_while_any_loop_needs_it() {
+        is_caught("drop-another-loops-segment", &["P1", "P3"]);
+    }
+
+    #[test]
+    fn p3_a_term_is_shown_to_the_node_before_it_is_sent() {
+        is_caught("send-an-unshown-term", &["P3"]);
+    }
+
+    #[test]
+    fn p3_a_write_off_is_confirmed_once_every_loop_has_stopped() {
+        is_caught("answer-a-write-off-early", &["P3: node"]);
     }
 
     #[test]

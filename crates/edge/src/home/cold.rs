@@ -40,6 +40,12 @@ pub struct ReadId {
     pub span: Span,
 }
 
+impl ReadId {
+    pub fn group(&self) -> tidewater_model::GroupId {
+        self.term.group.id
+    }
+}
+
 /// What a call that has missed a page carries from one run to the next.
 #[derive(Default)]
 pub struct Cold {

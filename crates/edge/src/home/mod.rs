@@ -364,9 +364,9 @@ impl Home<'_> {
         then: impl FnOnce(&mut Home<'_>, T) + Send + 'static,
     ) {
         let key = self.term_key();
-        self.env.slow_requests += usize::from(call.is_some());
+        self.env.slow_requests.add(call.is_some().into());
         self.env.spawn(kind, work, move |core, result| {
-            core.env.slow_requests -= usize::from(call.is_some());
+            core.env.slow_requests.subtract(call.is_some().into());
             if let Some(mut home) = core.home_in(key, call) {
                 then(&mut home, result);
             }

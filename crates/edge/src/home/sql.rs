@@ -174,7 +174,8 @@ impl Home<'_> {
             || self.leader.staging.count() > STAGED_ITEMS
             || self.env.are_checkpoints_behind()
                 && !self.is_catalog()
-                && self.env.applied_bytes > self.env.config.most_unwritten_bytes + (128 << 20)
+                && self.env.applied_bytes.total()
+                    > self.env.config.most_unwritten_bytes + (128 << 20)
     }
 
     pub(super) fn run_inline(&mut self, mut call: Call, weight: u64) {

@@ -44,7 +44,7 @@ impl Home<'_> {
         let has_unfinished = self.leader.locks.has_unfinished()
             || self.leader.staging.waiting_calls().next().is_some()
             || self.leader.turns.waiting_calls().next().is_some()
-            || self.env.slow_requests > 0 && self.env.raft.has_abdicated();
+            || self.env.slow_requests.total() > 0 && self.env.raft.has_abdicated();
         self.env.raft.set_unfinished(self.replica.id, has_unfinished);
     }
 

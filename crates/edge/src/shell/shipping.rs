@@ -1,7 +1,6 @@
-//! Carries shipments to the lake's nodes, and their receipts back to the core.
+//! Carries shipments to the lake's nodes, and their receipts back to the cores.
 //!
-//! A loop's groups ship in the same turn. What they have for one lake node goes in one call, and the
-//! receipts come back in one piece of mail.
+//! A thread's groups ship in the same turn, and what they have for one lake node goes in one call.
 
 use super::{Inbox, Input};
 use crate::ShipmentId;
@@ -24,7 +23,10 @@ const SMALL_SHIPMENT_BYTES: usize = 128 << 10;
 
 /// One turn's shipments that can go together, by lake node.
 #[derive(Default)]
-pub struct Shipping(BTreeMap<NodeId, (Vec<ShipmentId>, Vec<Shipment>)>);
+pub struct Shipping(BTreeMap<NodeId, (Vec<Sent>, Vec<Shipment>)>);
+
+/// With the loop that gets its receipt.
+type Sent = (ShipmentId, Inbox);
 
 impl Shipping {
     pub fn add(
@@ -40,10 +42,10 @@ impl Shipping {
         if bytes < SMALL_SHIPMENT_BYTES && is_routine(&shipment) && net.since::<4, _>(()).is_some()
         {
             let (ids, shipments) = self.0.entry(to).or_default();
-            ids.push(id);
+            ids.push((id, inbox.clone()));
             return shipments.push(shipment);
         }
-        let shipping = ship(net.clone(), inbox.clone(), to, (vec![id], vec![shipment]));
+        let shipping = ship(net.clone(), to, (vec![(id, inbox.clone())], vec![shipment]));
         if bytes < LARGE_SHIPMENT_BYTES {
             tokio::spawn(shipping);
         } else {
@@ -52,9 +54,9 @@ impl Shipping {
         }
     }
 
-    pub fn flush(&mut self, net: &Net, inbox: &Inbox) {
+    pub fn flush(&mut self, net: &Net) {
         while let Some((to, load)) = self.0.pop_first() {
-            tokio::spawn(ship(net.clone(), inbox.clone(), to, load));
+            tokio::spawn(ship(net.clone(), to, load));
         }
     }
 }
@@ -65,7 +67,7 @@ fn is_routine(shipment: &Shipment) -> bool {
     (closes_time || !shipment.records.is_empty()) && shipment.versions.is_empty()
 }
 
-async fn ship(net: Net, inbox: Inbox, to: NodeId, (ids, load): (Vec<ShipmentId>, Vec<Shipment>)) {
+async fn ship(net: Net, to: NodeId, (ids, load): (Vec<Sent>, Vec<Shipment>)) {
     metrics::counter!("tidewater_shipping_calls_total").increment(1);
     let call = async {
         match &load[..] {
@@ -89,17 +91,16 @@ async fn ship(net: Net, inbox: Inbox, to: NodeId, (ids, load): (Vec<ShipmentId>,
         answers = call => answers.unwrap_or_default(),
         () = silence => Vec::new(),
     };
-    inbox.send(Input::for_core(move |core| {
-        let mut answers = answers.into_iter();
-        for id in ids {
-            match answers.next().flatten() {
-                Some(Err(error)) if error.code == Code::NotYet => core.lake_is_busy(id),
-                Some(Err(error)) => {
-                    tracing::debug!(%error, "shipping failed");
-                    core.receipt(id, None);
-                }
-                answer => core.receipt(id, answer.and_then(Result::ok)),
+    let mut answers = answers.into_iter();
+    for (id, inbox) in ids {
+        let answer = answers.next().flatten();
+        inbox.send(Input::for_core(move |core| match answer {
+            Some(Err(error)) if error.code == Code::NotYet => core.lake_is_busy(id),
+            Some(Err(error)) => {
+                tracing::debug!(%error, "shipping failed");
+                core.receipt(id, None);
             }
-        }
-    }));
+            answer => core.receipt(id, answer.and_then(Result::ok)),
+        }));
+    }
 }

@@ -131,6 +131,10 @@ impl Connection {
         })
     }
 
+    pub fn wire(&mut self) -> &mut Wire {
+        &mut self.line.wire
+    }
+
     pub fn into_wire(self) -> (Wire, Arc<Seat>) {
         (self.line.wire, self.line.seat)
     }

@@ -1,4 +1,4 @@
-//! What passes between tasks and the loop: connections either way, and the replies that tasks have made.
+//! What passes between tasks and the loops: connections either way, and the replies that tasks have made.
 
 use crate::body::{RequestBody, STALL_TIME};
 use crate::database::Reply;
@@ -13,6 +13,7 @@ use hyper::Request;
 use hyper::header::{HeaderValue, SEC_WEBSOCKET_PROTOCOL};
 use hyper_util::rt::TokioIo;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Wake, Waker};
 use tidewater_direct::{PATH, SUBPROTOCOL};
 use tidewater_model::{Code, Result};
@@ -42,19 +43,36 @@ pub enum Speaks {
     Direct(Box<KeptHead>),
 }
 
+/// Deals connections to the loops' front doors in turn.
 #[derive(Clone)]
-pub struct Entrance(Mail<Letter>);
+pub struct Entrance {
+    doors: Arc<[Letterbox]>,
+    /// HTTP/1.1 is counted apart, as each direct connection has come through as that just before.
+    dealt: Arc<[AtomicUsize; 2]>,
+}
 
 impl Entrance {
-    pub(super) fn new(mail: Mail<Letter>) -> Self {
-        Self(mail)
+    pub(super) fn to(doors: Arc<[Letterbox]>) -> Option<Self> {
+        (!doors.is_empty()).then(|| Self { doors, dealt: Arc::default() })
     }
 
     pub fn hand_over(&self, stream: Stream, seat: Arc<Seat>, speaks: Speaks) {
+        let dealt = self.dealt[usize::from(matches!(speaks, Speaks::Http1))].fetch_add(1, Relaxed);
+        let Letterbox(door) = &self.doors[dealt % self.doors.len()];
         match stream.into_parts() {
-            Ok(parts) => self.0.send(Letter::Arrived(Box::new(Arrival { parts, seat, speaks }))),
+            Ok(parts) => door.send(Letter::Arrived(Box::new(Arrival { parts, seat, speaks }))),
             Err(error) => tracing::debug!(%error, "a client's connection failed"),
         }
+    }
+}
+
+/// The way to one loop's front door.
+#[derive(Clone)]
+pub(super) struct Letterbox(Mail<Letter>);
+
+impl Letterbox {
+    pub(super) fn new(mail: Mail<Letter>) -> Self {
+        Self(mail)
     }
 
     pub(super) fn reply(&self, ticket: Ticket, reply: Result<Reply>) {
@@ -74,7 +92,7 @@ impl Entrance {
     }
 }
 
-struct ConnectionWaker(Entrance, usize);
+struct ConnectionWaker(Letterbox, usize);
 
 impl Wake for ConnectionWaker {
     fn wake(self: Arc<Self>) {

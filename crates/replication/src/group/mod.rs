@@ -21,6 +21,7 @@ use crate::context::Context;
 use crate::fitness::Standing;
 use crate::log::{Entry, Log};
 use crate::message::Message;
+use crate::shared_log::FrameNumber;
 use crate::steps::count;
 use crate::{Base, Event, Index, LogId, Members, NotLeader, Status, timing};
 use descent::Descent;
@@ -30,6 +31,7 @@ use floor::ComingBack;
 use follower::Follower;
 use leader::Leader;
 use rounds::Rounds;
+use std::collections::VecDeque;
 use std::time::Duration;
 use tidewater_model::{GroupId, NodeId, Term};
 use vouching::Vouching;
@@ -94,8 +96,10 @@ pub(crate) struct RaftGroup {
     pub checkpointed: Index,
     /// Every member has the log up to here.
     everywhere: Index,
-    /// Handed to the log writer.
+    /// Added to the shared log.
     written: Saved,
+    /// What `synced` will be as each of these frames is, the oldest first.
+    awaited: VecDeque<(FrameNumber, Saved)>,
     synced: Saved,
     /// The lowest index that the log was cut back to since the shared log last heard of it.
     pub cut_to: Option<Index>,
@@ -133,6 +137,7 @@ impl RaftGroup {
             checkpointed: applied,
             everywhere: 0,
             written: saved,
+            awaited: VecDeque::new(),
             synced: saved,
             cut_to: None,
         };
@@ -191,7 +196,7 @@ impl RaftGroup {
     fn stand_down(&mut self, term: Term, cx: &mut Context) {
         if term > self.term {
             if matches!(self.role, Role::Leader(_)) {
-                cx.fitness.stalls.note_ousted(cx.now);
+                cx.change_watch(|it| it.fitness.stalls.note_ousted(it.now));
             }
             (self.term, self.voted_for, self.promised) = (term, None, None);
         }
@@ -218,8 +223,7 @@ impl RaftGroup {
 
     fn truncate(&mut self, index: Index) {
         self.log.truncate(index);
-        self.written.index = self.written.index.min(index);
-        self.synced.index = self.synced.index.min(index);
+        self.each_saved().for_each(|saved| saved.index = saved.index.min(index));
         self.cut_to = Some(self.cut_to.unwrap_or(index).min(index));
     }
 
@@ -237,7 +241,7 @@ impl RaftGroup {
             return;
         }
         let forgets = self.log.last() > base.id;
-        (self.written.index, self.synced.index) = (base.id.index, base.id.index);
+        self.each_saved().for_each(|saved| saved.index = base.id.index);
         self.cut_to = Some(0);
         self.log = Log::after(base);
         if forgets {
@@ -251,13 +255,32 @@ impl RaftGroup {
         self.log.id_at(self.written.index).filter(|_| self.written != all)
     }
 
-    pub fn mark_written(&mut self) {
-        self.written = Saved { term: self.term, index: self.log.last().index };
+    fn each_saved(&mut self) -> impl Iterator<Item = &mut Saved> {
+        let awaited = self.awaited.iter_mut().map(|(_, saved)| saved);
+        awaited.chain([&mut self.written, &mut self.synced])
     }
 
-    /// All that was written is synced: the shared log has only one job out at a time.
-    pub fn on_synced(&mut self, cx: &mut Context) {
-        self.synced = self.written;
+    /// Its term and its whole log are in this frame, or in earlier ones.
+    pub fn mark_written(&mut self, frame: FrameNumber) {
+        self.written = Saved { term: self.term, index: self.log.last().index };
+        self.awaited.pop_back_if(|(last, _)| *last == frame);
+        self.awaited.push_back((frame, self.written));
+    }
+
+    pub fn awaits_sync(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
+    /// Whether something of it becomes durable with this frame, or has with an earlier one.
+    pub fn is_synced_by(&self, frame: FrameNumber) -> bool {
+        self.awaited.front().is_some_and(|(first, _)| *first <= frame)
+    }
+
+    /// The shared log is durable up to this frame.
+    pub fn on_synced(&mut self, frame: FrameNumber, cx: &mut Context) {
+        while self.is_synced_by(frame) {
+            self.synced = self.awaited.pop_front().expect("it has a first").1;
+        }
         self.keep_promise(cx);
         match &mut self.role {
             Role::Follower(follower) => follower.owes_ack = true,

@@ -74,7 +74,7 @@ impl Home<'_> {
                 }
                 home.log_ready(ready);
                 home.leader.log.add_weight(weight);
-                home.env.room.buffered += weight;
+                home.env.room.buffered.add(weight);
                 home.delivery().note_part_buffered(key, weight);
                 home.deliver();
             });
@@ -155,7 +155,7 @@ impl Home<'_> {
         // Pages wait in memory for a checkpoint, so they go no faster than checkpoints do. One
         // that is under way is paced by what is applied meanwhile, so it must be told to hurry.
         let most = 2 * self.env.config.checkpoint_bytes;
-        if self.env.applied_bytes > most || self.unwritten_bytes(db) > most {
+        if self.env.applied_bytes.total() > most || self.unwritten_bytes(db) > most {
             self.env.wants_checkpoint = true;
             return;
         }

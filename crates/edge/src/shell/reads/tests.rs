@@ -30,7 +30,7 @@ fn in_each_way(test: impl Fn(&mut Rig)) {
         disk.replace("pack", &Vec::from_iter((0..FILE_BYTES).map(byte_at))).unwrap();
         let file = disk.open_scattered("pack").unwrap();
         fadvise(file.descriptor().unwrap(), 0, None, Advice::DontNeed).unwrap();
-        let ring = wants_ring.then(|| Ring::new(&poller.sockets(Owner::Disk).unwrap()).ok());
+        let ring = wants_ring.then(|| Ring::new(&poller.sockets(Owner::Disk)).ok());
         let reads = Reads::with(disk.clone(), &poller, ring.flatten());
         test(&mut Rig { disk, file, poller, reads });
     }
