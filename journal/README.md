@@ -13,6 +13,8 @@ bug, named after its symptom.
 - [Incarnations of a group's log](incarnations.md)
 - [Catching up by what differs](catching-up.md)
 - [Failover under load](failover.md)
+- [Warm heirs, and one handover at a time](warm-heirs.md)
+- [Many groups, and large regions](many-groups.md)
 - [Members on three hosts](hosts.md)
 - [Stopping, coming back, and being slow](stopping-and-slow-nodes.md)
 - [Disks that fail to read, or to sync](failing-disks.md)
@@ -20,6 +22,7 @@ bug, named after its symptom.
 - [Packs: checkpoints that cost what changed](packs.md)
 - [Data larger than memory](cold-pages.md)
 - [Waiting for a page without a thread](waiting-for-pages.md), which [one read for a miss](one-read-for-a-miss.md) replaced
+- [What SQL and its pages cost a request](request-pages.md)
 - [The buffer](buffer.md)
 - [Streams of changes](listeners.md)
 - [One range of LSNs for each name](reused-names.md)
@@ -46,12 +49,14 @@ bug, named after its symptom.
 - [A reseed merges the two catalogs](merging-catalogs.md)
 - [Comparing a home with the lake, and mending the lake](verifying-the-lake.md)
 - [Whole copies, and keys in the feed](whole-copies.md)
+- [Forks that go as pages](forks-as-pages.md)
 - [Each change's cause](causes.md)
 
 ## SQL and schemas
 
 - [The engine](engine.md)
 - [Cheap idempotency keys](cheap-keys.md)
+- [Statistics on shared connections](statistics.md)
 - [Capturing changes](change-capture.md)
 - [Limits: time, memory and clients that leave](limits.md)
 - [Serving many schema versions from one set of b-trees](schema-versions.md)
@@ -62,6 +67,7 @@ bug, named after its symptom.
 - [Round trips in a release](publishing.md)
 - [What a stream of releases costs an edge](releases.md)
 - [Upgrades that cost the same at any width](upgrade-shortcuts.md)
+- [Sparing dormant databases](dormant-databases.md)
 - [A release under a real app's load](releases-under-load.md)
 - [Upgrading a database that doesn't fit in memory](large-upgrades.md)
 - [Older clients keep their collations, conflict targets and cascades](old-clients.md)
@@ -88,10 +94,12 @@ bug, named after its symptom.
 - [The audit trail](audit.md)
 - [Tokens at the home](tokens-at-home.md)
 - [Residency, and an app's managing token](residency.md)
-- [One loop in place of the serving threads](one-loop.md), and a design for [several](several-loops.md)
+- [One loop in place of the serving threads](one-loop.md), and [several loops on one edge](several-loops.md)
+- [The order of work in a turn](shape-of-a-turn.md)
+- [Guided builds, huge pages and link-time optimisation](guided-builds.md)
 - [The front door on an edge's loop](door-on-the-loop.md)
 - [A loop's links to other edges](links.md), and [those that fail only some of the time](bad-links.md)
-- [Where the time goes at the whole peak](where-the-time-goes.md)
+- [Where the time goes at the whole peak](where-the-time-goes.md), and [later runs on real machines](peak-again.md)
 - [Comparing variants within one run](comparing-variants.md)
 - [Using every core](threads.md), before the loop
 - [Working in turns](turns.md)
@@ -115,6 +123,8 @@ bug, named after its symptom.
 - [Packing settled changes](packing.md)
 - [Checksums in the lake](checksums.md)
 - [Scrubbing](scrubbing.md)
+- [A fresh or shared file that parity can't mend](spares.md)
+- [Records that are shipped again](shipped-again.md)
 - [Retention and deleting files](retention.md)
 - [Erasing a database](erasing.md)
 - [An erasure is complete when the files say so](erasing-by-content.md)
@@ -136,6 +146,7 @@ bug, named after its symptom.
 ## Analysts
 
 - [Scanning live rows across databases](scans.md)
+- [Scans with many workspaces and many analysts](scans-at-scale.md)
 - [Reading only what was asked for](reading-less.md)
 - [The feed across releases](feed-across-releases.md)
 - [Closing the dialect](dialect.md)

@@ -76,6 +76,32 @@ A profile of the loops under stock clients, taken while they were behind, shows 
 
 No part of the door stood out, so JSON was left as it is.
 
+## HTTP/2
+
+On tokio, each request had a task and crossed between threads twice.
+
+| Option | Outcome |
+| --- | --- |
+| Hand calls and replies over in typed batches | Not built. Tokio's threads would still wake twice for each turn of the loop |
+| A second HTTP/2 server, as a state machine on the loop | Not built. Lake nodes have no loop, so its limits and its way of parting would exist twice |
+| **The loop polls the same future that a lake node runs in a task** | Built. Its socket is the wire's two buffers. `h2`'s streams can be used from any thread, so a request that is not plain still gets a task |
+
+The real app, with 1,000 databases and 2,000 writes a second, in 16 shuffled turns of 500 ms for each row. The servers had six cores, and the machine a load of over 100.
+
+| Build and client | µs a request | Against the first | Of that, on the edges' tokio threads | Read median, ms |
+| --- | --- | --- | --- | --- |
+| 0.4.1, HTTP/2 | 271 | | | 10.2 |
+| HTTP/2 on tokio | 279 | +3.0% ± 3.3 | 109 | 5.9 |
+| **HTTP/2 on the loop** | 227 | -16.2% ± 2.7 | 2 | 5.8 |
+| Direct `POST` | 219 | -19.2% ± 2.5 | 2 | 3.1 |
+| 0.4.1, HTTP/1.1 to any edge | 256 | -5.6% ± 4.3 | | 11.5 |
+| HTTP/1.1 on the loop, to any edge | 229 | -15.4% ± 2.6 | 4 | 5.1 |
+
+The second row's build also lacks a few other changes of that day. On this busy machine tokio's batches were larger, so its row is not the 30% worse that a quiet one showed.
+The loops do more themselves, 69 µs each against 51, so a region of such clients may top out sooner. A request whose body comes in a later read than its headers still gets a task.
+
+A forwarded HTTP/1.1 request costs only 10 µs more than a direct one. So a fixed layout for forwarded calls could not bring stock clients near twice 0.4.1, and was not built.
+
 ## What went wrong
 
 **Large replies were counted twice.** The engine counts large rows as memory that comes back by itself, and other requests wait for such memory.
@@ -88,8 +114,6 @@ requests can still do the same to a client that doesn't keep under it.
 
 ## What to try next
 
-- HTTP/2 now costs far more than HTTP/1.1, as each request crosses between threads twice. The 0.4.1 package uses it. Hand its calls over in batches.
 - Let a turn wait briefly for more HTTP/1.1 requests when the loop is nearly full, and measure plain traffic at its highest rate.
-- A database with 32 requests under way sends its further ones to tasks, to be held. The loop could hold them itself.
 - Have `Outcome` give the call back, which would save the clone.
 - All direct connections count their slots under one name. Hundreds of app servers with full slots could take much of the memory for requests.

@@ -49,6 +49,7 @@ left out without being counted. Of 60 narrow restores, the planted bug `ignore-f
 - **What no statement ties is independent.** A constant that is taken from one row and added to another is tied only in its author's mind. The recorded effects merge equal
   statements, and one `UPDATE` with a `CASE` does the same, so a first try at doubting it was dropped. The rule is now turned round, and goes by the plan's statements: any undo
   that is partial has the doubt, unless one statement made all the changes and treats each row alike. Doubting those too would make the commonest undo, of one bad `UPDATE`, need an option.
+- **A write to a new table changes nothing old.** A rebuild's copy becomes the old table, and a new table's trigger may write any. Both now count as changes that may balance.
 - **Accepting `partly` leaves all that is downstream.** Under a cascade, one reused id would then have kept every child deleted. It leaves only what the release
   inserted or set, since only that can be a value's last copy.
 - **Delete the test for a `REPLACE` below a live row.** It is a proof and no guess, and without it every replaced parent loses its children. It stays. So do the images by which a row that a restore

@@ -79,5 +79,33 @@ not run above 2,000 here. Our guess that the prototype's cost would carry over w
 - **Each loop is 95% busy at 2,000, and still serves twice that.** So about half of its time there is spent for each turn, and not for each request. On another machine a loop made five
   system calls a request at that rate. Its [profile](one-loop.md#where-the-loops-time-goes) is flat, so fewer and larger turns are the likeliest gain, with fewer of Raft's messages. Requests in a turn have not been counted.
 - **A request runs 2.5 times, for 1.5 misses.** [The reads' entry](one-read-for-a-miss.md#what-to-do-next) lists what to try.
-- **One loop is the ceiling of an edge.** [Several loops](several-loops.md) are designed and not built.
+- **One loop is the ceiling of an edge.** [Several loops](several-loops.md) have since lifted it.
 - **Overload costs work.** In an overloaded run, tokio's threads took 7 to 9 µs a request on each edge, against 1 or 2 before. Calls have no deadline yet.
+
+## With several loops and cheaper pages
+
+A plain release build of `7fe28796` ran `tidewater bench --seed 7` on the same kind of machine, with three loops on each edge. Each figure is from one run. No answer was wrong, and no request failed.
+
+| Run | Writes a second | For each core-second | Write median and p99, ms | Read median and p99, ms | Threads at work on an edge |
+| --- | --- | --- | --- | --- | --- |
+| 12 s each, with no release | 2,000 | 603 | 2.8, 7.5 | 1.6, 4.6 | 1 |
+| | 2,500 | 735 | 2.7, 7.8 | 1.6, 5.0 | 1 |
+| | 3,000 | 874 | 2.9, 8.6 | 1.9, 5.5 | 1 |
+| | 4,000 | 1,134 | 4.4, 13.9 | 3.2, 9.5 | 1 |
+| | 6,000 | 687 | 2.8, 8.9 | 1.4, 5.7 | 3 |
+| 60 s, with two releases | 2,000 | 601 | 2.5, 7.2 | 1.3, 4.7 | 1 |
+| | 3,000 | 716 | 2.9, 10.2 | 1.8, 6.4 | 2 for a part of the run |
+| PostgreSQL 18, 45 s | 2,000 | 391 | 3.2, 10.4 | 0.6, 2.3 | |
+
+**That is still about 1.5 times PostgreSQL at 2,000 writes a second.** A thread fills its core at any of these rates, so cheaper requests show as shorter turns and as a higher rate within the limit, and hardly as
+less CPU at one rate. Further threads raise the rate and not the work for each core.
+
+An earlier `quick` build, before syncs were spaced, served 10,000 writes a second with a write p99 of 214 ms, and 16,000 from memory with 80 ms. Its first rule for adding threads took a release or the load of the rows for a
+lasting strain, and never gave them up. It kept two at 2,000 writes a second, and so did only 366 for each core-second. On one thread that build had a p99 of 22 ms at 3,000, with two releases in 10 s.
+
+What is left, by our estimate of each one's worth:
+
+- **A turn's fixed cost** is about 200 µs on this machine, from the cost of a request at 2,000 and at 4,500 writes a second. Sockets and their wake-ups are the largest known part. It has not been profiled at a low rate on quiet cores.
+- **A request still waits for the disk about once,** at [35 to 40 µs](request-pages.md) a time.
+- **A release disturbs about two seconds,** which decides the p99 of a run near the limit.
+- **Between 3,000 and 6,000 writes a second** an edge can stay on one thread and miss the limit.

@@ -87,7 +87,38 @@ If another trigger sets the converted column too, a lookup would read its change
 
 An independent tester, which was a model, found that we had let a `BEFORE` trigger see both steps while its `AFTER` partner saw one, which spoiled a total that 0.4.1 kept right. A table with
 such a trigger now keeps SQLite's behaviour too. It also found that a withdrawal left tidied columns out of its comparison, trusted triggers beside a partial copy, and that checking only the last
-version before a copy took a backfill for a repair. If only versions that have both columns were live, it still does, when the dropping file also archives the original.
+version before a copy took a backfill for a repair.
+
+## Three guesses that had to go
+
+Each of these had been mended twice, and a third tester, also a model, broke each again. So we removed them.
+
+**That a later copy makes an earlier one a repair.** `UPDATE jobs SET title = 'free' WHERE price = 0` and then a conversion of `price` has the same effects as a backfill of `cents` and
+then an archive of `price`. Excusing the first only if triggers keep the later copy up, or only if that is in the same table, would each leave a narrower hole. Now every copy counts, whatever follows it,
+and [what is no copy](#what-is-no-copy) goes by its own statement alone. `--abandon-writes` gives up all of the column's copies, so the refusal now names each one that lacks writes.
+
+**That the row in the table is still `NEW`.** A subquery has no collation, and finds nothing once an earlier trigger's cascade has deleted the row. A search of the triggers' text for what might change the row
+could never see a database's own tables. Now SQLite reads the row once, straight after the converting triggers, into a copy of the registers that hold `NEW` (`sqlite/src/converted_rows.rs`). The triggers' text is
+left alone, and the search is gone, so a trigger that corrects the converted column no longer costs the table its single firing.
+
+| Option | Why not |
+| --- | --- |
+| Add `COLLATE` to the subquery | An explicit collation outranks the other operand's, and a column's doesn't |
+| Overwrite SQLite's own registers from a function | An `INSERT … SELECT` loads a constant default once, so the next row would be stored with the last one's value |
+| Go back to two firings | That was the first bug |
+
+A `BEFORE INSERT` trigger that names the converted column can't be given its value. Its table keeps SQLite's behaviour, so that all of its triggers have one account of the write. So does one
+where the converting trigger's own `UPDATE OF` doesn't say which updates convert. We had taken those columns from the names in its body, where a lookup's `techs.name` passed for `jobs.name`.
+
+**That triggers in both directions keep two tables in step.** See [the withdrawal's entry](bugs/withdrawal-gives-children-to-other-rows.md).
+
+## What is no copy
+
+A fourth tester, also a model, tried 36 ordinary histories, and found about ten that 0.4.1 published and we refused. A drop loses its column's values on purpose, so a refusal is only right where a copy
+takes the original's place. `effects/consulting.rs` and `App::is_backup` now leave out repairs, summaries and backups, by rules that the manual states. Copying again no longer casts doubt on the clients of the first copy.
+
+These rules draw a line where effects alone draw none. Folding a flag into an older column in one release, and dropping the flag in a later one, looks exactly like a repair, and is now published. So is collapsing a table into its sums.
+Adding a column, filling it in a later release with no triggers, and then dropping the original is still refused, even if the clients wrote both. Nothing shows that they did.
 
 ## What stays open
 

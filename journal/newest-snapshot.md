@@ -52,6 +52,36 @@ right in both runs, and `lake-1` could have had another node acknowledge 13 befo
 
 It costs one small call to each lake node and one write of 16 bytes for each commit. When the last other lake node dies, the committer's queries wait up to 4 s, once. On a full store, the
 newest snapshot is refused if the committer was cut off from the others before it died, or if all nodes restarted and one is still away. Until an update is finalized nothing is announced, so all
-lake nodes must answer there. It goes wrong only if every node that knew the id has also lost its disk.
+lake nodes must answer there.
 
-Rule 3 also takes the word of a node that has restarted. That is wrong only if it took over, committed, and restarted during the committer's stall, and the store was swapped in that time too.
+## Nodes that have lost their disks
+
+Rule 7 took a node with no file for one that knew no higher id. So the id fell if every node that knew it had also lost its disk. A new case showed a fall from 5,121 to 6.
+Two more ways led there. A folder that was put back had an older id. And a power cut could lose the file's last write on the committer and its witness together.
+
+| Option | Why not, or why |
+| --- | --- |
+| Skip ahead by the clock | Every new committer does so already. It takes a commit, and here the store takes none |
+| Tell a higher id than the store's, with no commit | That id would later be among the skipped ones, so a query at it would lose its answer within retention |
+| Trust only what a running process remembers | A lake that restarts on a full store would refuse every query of the present, which the manual promises to answer |
+| Keep the id in memory that outlives the process, such as `/dev/shm` | No backup has that. But a new container has none either, so by itself it comes to the option above. It was added beside the file later |
+| **Count a node as silent unless its file is as it left it** | It takes no new message, and the file needs no sync any more |
+
+8. The file names the machine's boot and the time of its last write. One that is missing or damaged, is from another boot, or was changed later, counts as none.
+9. A node with no id counts as silent in rule 7, until it learns of a later commit. Before an update is finalized it says that it is not sure, as does one whose file has a higher id.
+10. In rule 3, such a node counts as silent too. That rule had taken the word of a node that took over, committed and restarted during the committer's stall.
+
+The price is that a full store's newest snapshot is refused once all lake machines have rebooted, until it has room again. Queries at a snapshot or a time go on.
+
+### What is left
+
+We first thought that a file system which is rolled back in place could not be told from a restart. An independent tester showed that to be wrong twice over. Renaming an earlier folder back was
+enough to make the id fall, from 8,193 to 3,073. And the machine's memory outlasts both, so it can tell. The id is now also noted in `/dev/shm`, and a file that is behind that note counts as none.
+
+Now take two runs on a store that takes no puts. The lake nodes are cut off from the edges until the query.
+
+- **A.** The lake commits 12. Its nodes are started again in new containers, on the same volumes and machines.
+- **B.** It commits 12 and 13. The store goes back to 12, and so does each volume, by its blocks. The nodes are started in new containers.
+
+The store, the edges, the files with their times, the boot and the empty memory are the same in both. The manual promises the answer 12 in A, which is an ordinary restart, and in B that is a fall. So B is among the
+limits of disks that are put back, where nothing newer is left to compare with. A virtual machine that is put back with its memory is the same.

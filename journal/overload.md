@@ -5,7 +5,7 @@
 Offered twice what it could take, an edge kept its throughput and made everybody wait for seconds.
 [Refusing the excess failed](front-door.md#overload-a-design-that-failed), because a refusal costs nearly as much as
 an answer and frees its connection for the next request. Holding a request costs nothing, and blocks that connection.
-What was left to decide was when to hold, and whom. Holding one hot database is in the product. The gate for a whole
+What was left to decide was when to hold, and whom. Holding one hot database was in the product until [refusals became cheap](#refusing-after-all). The gate for a whole
 region, which the next two sections describe, failed and was removed. Commit 2345426 has it. What replaced it is
 [a queue at the home](#a-queue-at-the-home).
 
@@ -114,7 +114,63 @@ With the queue at the home, four runs at 2,500 writes a second on a machine at a
 
 ## The generator
 
-The benchmark's usual pool is one queue for all workspaces, of 384 connections to a node. No server can favour light
+This describes `hot-workspace`, and the `overload` of that time. The benchmark's usual pool is one queue for all workspaces, of 384 connections to a node. No server can favour light
 workspaces through that, since held requests would fill it. The two scenarios give each workspace its own bound on
 requests in flight, as `@libsql/client` does, and drop what falls due beyond it. Drops are reported. Light, middling and heavy
 workspaces have separate pools. While they shared one, a light request could wait for a dial behind thousands of heavy ones.
+
+## Refusing after all
+
+With the direct protocol, a waiting request no longer blocks its client, so holding stopped nothing. A region that could serve 4,000 writes a second [served 2,300 of 8,000](loops.md), with waits of 20 s.
+Reading the code showed four ways in which a flood made each request dearer. They were mended together, so we don't know each one's share.
+
+| Cost | Now |
+| --- | --- |
+| A database's requests past 32 went to tasks to be held, and from there to the loop, encoded | Nothing is held. The home's queue is fair by itself |
+| Calls that were put off by a spent quota were all looked at again in every burst | They stay in the fair queue until their quota has room |
+| A refusal went through a task and the router | The loop answers it, with a body that is written once |
+| The package shunned an edge that refused, and so had the request forwarded to the same leader | The refusal says `overloaded`. The package pauses, and stays with the leader |
+
+### When
+
+The plan was to serve the newest first, and refuse the old, once a queue had stood for 100 ms. On paper that fails two loads that are no overload. A crowd of 5,000 requests is gone in half a second, and most would have been refused.
+Clients that each wait for a reply keep a queue standing for ever, and newest first starves the oldest of them.
+
+So calls run in order until one has waited 2 s, or until 2,048 have stood for 200 ms and are not draining. The second rule is there because an app server has 900 requests out on a connection. Once those are all waiting,
+its light workspaces wait in the client, where no server can help them. The deadline is the home's own, and nothing on the wire changed. A call that has waited out an election must not be refused for that.
+
+### Where
+
+The two gates above failed since they could idle the home. The door's window can't shrink by itself. Only the home's refusals narrow it, and those are of calls that the home had no time for. Each answer widens it by an eighth.
+Asking the core directly whether a database has calls waiting would have needed no control at all, but works only where the door and the home share a thread.
+
+### The size of a burst
+
+The real app with 3,000 databases, on six cores, was offered 63,000 requests a second. One run changed the size every 3 s, on a busy machine, with one loop on each edge.
+
+| Calls in a burst | Served a second | The p99 of the lighter half of the workspaces, ms |
+| --- | --- | --- |
+| 48 | 21,000 to 22,300 | 108 to 121 |
+| 24 | 19,800 to 20,000 | 76 to 96 |
+| 12 | 17,000 to 18,500 | 41 to 49 |
+| 6 | 13,100 to 18,100 | 23 to 54 |
+
+So a burst takes 16 calls during an overload, and 48 otherwise. With 16 throughout, `--rate 2500` offered 52,500 a second for 8 s. Of those 24,100 were served, counting repeats that got through just after the end, and no second had under 20,400.
+The rate itself is 17,500, and the region kept a p99 of 10 ms only below it. The lighter half had a p99 of 45 ms and no failure. The second second after the end had a p99 of 5.6 ms. That is one run, and there is none yet with several loops.
+
+The app servers of that scenario repeat a refused request for 0.5 s. With the package's default of 30 s, the repeats are a backlog of their own, and keep the region busy after the flood.
+
+### What went wrong
+
+- **A refused `BEGIN` let the statements behind it commit one by one,** on a WebSocket whose client doesn't wait for replies. The gap was old, but refusals had been rare. A tester found it within minutes.
+  No server can tell such a statement from one that a pooled connection sends after it has seen the refusal. So the stream now takes none until it ends or begins a transaction, and Go's client, which is pooled and waits, is spared.
+- **Writes that waited for a transaction filled their database's places,** and so its `COMMIT` was refused. Some places are now kept for transactions.
+- **We struck `stop_region_stays_slow` from the known issues after one pass.** Its reads run on workers, 256 at once, where no deadline covers them. It failed in the next run, and is back.
+- In one run, a stall of unknown cause made a region at 60% refuse requests for 2 s. With so short a `retryFor`, 9,000 failed that might otherwise only have been late.
+
+## An edge that has given its groups away
+
+A slow edge hands over in 2.5 s and still answers, so each app server sent it one more request for every database. The package now avoids an edge after 32 stale hints in a row, or a lost reply, until a reply names it as a leader.
+In one run each of `--scenario slow`, the worst second after the first three had a p99 of 102 ms without that rule, and 11 ms with it.
+
+`--scenario flap` misses its target of 3 s, since the second stall is felt as the first is. A first stall costs an edge nothing, and only the second shows it to be flapping.

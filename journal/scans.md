@@ -80,7 +80,7 @@ Small dictionaries for text columns (8 KiB, then falling back) were tried at 10 
 to 180 ms for the filter and from 170 to 140 for the group-by, and didn't for the join (380, 400) or the top-k
 (190, 200). That was too little to take without measuring the cost to compaction.
 
-Not done: carrying a pick forward from one snapshot to the next, and pruning by column statistics.
+[Later work](scans-at-scale.md) made picks cheap at each new snapshot.
 
 ## Priority
 

@@ -51,15 +51,20 @@ budget were not measured by themselves.
 ## Drops, retirements and long paths
 
 At a release every 18 s, one retired column sent every later upgrade of an idle database the long way, at 17 to 19 ms where a shortcut took about 0.5. The sweep fell eight
-backfills behind, which also meant the long way, and never caught up. Those figures are from a scale test of 0.4.1. The changes below have not been timed.
+backfills behind, which also meant the long way, and never caught up. Those figures are from a scale test of 0.4.1.
 
 - A dropped index or table frees its b-trees directly, and the survey predicts which root page auto-vacuum moves into each gap.
 - A retired column is taken out of its rows in place, through a second table over the same b-tree. Indexes and root pages stay.
-- A route kept a description of the whole schema for each backfill, which is why it allowed only eight. A survey now keeps only the tables that each backfill reaches, and
-  a longer route works its legs out again for each survey. Cutting the path into pieces with shared surveys would spare that, but would have to carry the written tables from piece to piece.
+- A route keeps a description of the whole schema for each backfill, which is why it once allowed only eight. A path with over three is now cut at each release that changes rows.
+  Every database shares those pieces and their surveys, wherever it began, and the rows that they wrote are carried from piece to piece into one record. Surveys are small, and outlast their routes.
+- Pieces that skip the releases between two backfills were rejected. Each pair of ends would lay out its pages otherwise, and databases would stop sharing connections.
 
-`status` warns once databases have lacked over three releases that change rows for five minutes. Still to do: leave a database unswept where a release provably changes none of its
-rows. The home would have to read each database's pages to know that, and the lake gives added defaults only at an upgrade's record.
+`status` warns once databases have lacked over three releases that change rows for five minutes. [Dormant ones may be spared](dormant-databases.md).
+
+## What the loop does
+
+It runs an upgrade only if that has one piece and a survey, and gives it half of a call's budget, since the request follows in the same turn. It never builds a lens,
+and one step of the sweep looks at 1,024 databases at most.
 
 ## What still goes the long way
 

@@ -97,7 +97,7 @@ Sending is the kernel's network code, whoever called it. The tunnel is the large
 Only 18 of the 342 loops were full. The median one computed for 55% of the time, and waited for a core for another 24%. Three things made that into an outage.
 
 - **Nobody knew the way.** An app server asks a random edge until it has learned a database's leader, and each edge must learn each name for itself. It does so by asking
-  all of its region's edges. So that cost grows with the square of a region. The catalog was asked too, for 9 million names in 100 s. Why so many reached it is not known.
+  all of its region's edges. So that cost grows with the square of a region. The catalog was asked too, for 9 million names in 100 s. [Clients had sent them to far regions](many-groups.md#why-the-catalog-was-asked), as we found later.
 - **The catalog's leader shared a full loop** in the largest region, and shed the cluster's own calls with the app's. One release took 199 s, so none took effect during the
   traffic. The evacuation never ended, and the driver failed rounds. So this run says nothing of releases at this size.
 - **One full edge held up all of a generator's requests.** A thread of it keeps at most 20,000 out, and those for a full edge stayed for up to a minute.
@@ -120,15 +120,15 @@ Edges shipped those records again, and the lake [looks up](../crates/lake/src/do
 timed out, and the commonest function of Tidewater's there was decompression. The lake stayed so for six minutes after the traffic had ended. Twice we killed and restarted all of its nodes, and it
 fell back each time. This is probably the hang that [an earlier run](set-aside/peak.md#a-tenth) met after its store had filled. Edges went on serving.
 
-A lake node now runs eight look-ups at once, and drops one whose edge has given up. **That has not been tried against the stall,** which no test reproduces yet.
+A lake node now [tells most such records from memory, and shares the look-ups of the rest](shipped-again.md). That has been tried with 60 groups, and not at this size.
 
 ## What to do next
 
-1. Show with a test of many groups that the lake now recovers, and let its look-ups share one read of a file.
+1. Show at this size that the lake [now recovers](shipped-again.md).
 2. Keep the catalog's group, or at least its calls, out of the way of an app's load.
 3. Give a region's edges and app servers a database's leader in one step. Several loops on an edge would also make large regions smaller.
 4. Refuse sooner at a full edge, so that its requests don't hold a client's room.
-5. Probe stores side by side, and pass over unfinished creates once and not once for each group.
+5. Pass over unfinished creates once and not once for each group.
 
 We did not find the highest rate that this cluster carries, as the stopped lake used up the time. Next time, climb from half of the peak, warm the app servers, and give the stores their own machines.
 

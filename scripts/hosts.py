@@ -73,7 +73,8 @@ def add_traffic_options(step: argparse.ArgumentParser, act: Callable[[Arguments]
         option("--release-every", type=count, default=18, metavar="SECONDS")
     if act is offer:
         option("--at", type=float, help=at)
-        option("--rate", type=counts, required=True, metavar="N,N", help="all writes a second")
+        climb = "all writes a second (default: from half of the plan's to the whole)"
+        option("--rate", type=counts, metavar="N,N", help=climb)
         option("--seconds", type=count, default=30, help="for each rate, after its warm-up")
         option("--watch", action="store_true", help="follow the faults that you bring about")
     if act is run:

@@ -7,7 +7,7 @@ use std::{env, fs};
 
 include!("options.rs");
 
-const PATCHES: &str = "hooks limits guards loading versions journals damage earlier rowids stars records children stored upgrading clients picked conflicts replanning unlisted unnoticed";
+const PATCHES: &str = "hooks limits guards loading versions journals damage earlier rowids stars records children stored upgrading clients picked conflicts replanning unlisted unnoticed estimates";
 /// Patches for SQLite's own faults. Each names the commit that makes it needless.
 const FAULTS: &str = "c/faults";
 
@@ -38,6 +38,14 @@ fn main() {
         build.define("SQLITE_DEBUG", None).flag("-fsanitize=address,undefined");
         build.flag("-fno-sanitize-recover=all");
         println!("cargo:rustc-link-lib=asan\ncargo:rustc-link-lib=ubsan");
+    }
+    // scripts/release has GCC count what a benchmark runs, and then optimise for that.
+    println!("cargo:rerun-if-env-changed=TIDEWATER_SQLITE_GUIDANCE");
+    if let Ok(flag) = env::var("TIDEWATER_SQLITE_GUIDANCE")
+        && build.get_compiler().is_like_gnu()
+    {
+        build.flags([&*flag, "-fprofile-correction", "-fprofile-partial-training"]);
+        println!("cargo:rustc-link-lib=gcov");
     }
     build
         // Schema versions hide the columns that they don't know.

@@ -11,8 +11,8 @@
 - **A copy** at first got no step, or one that left out every key which the copy would take, so that an edited parent passed. But a row that clients of the two
   versions had added separately passed too, and so did one that took a deleted row's id. Nothing records which rows were copied. Such a record would be a hidden
   column in both tables, for the sake of a withdrawal that seldom comes.
-- **Now** a copy's parents are the same only if the new one holds what the release's own statement makes of the old one, or if triggers pass inserts and
-  deletes both ways. An edited parent therefore fails its database's upgrade. The refusal that asks for `--abandon-writes` says so beforehand, and naming the
+- **Now** a copy's parents are the same only if the new one holds what the release's own statement makes of the old one. For a while we also trusted
+  triggers that pass inserts and deletes both ways, until testers gave them a `WHEN`, and pruned the copy. Triggers that do keep the tables alike pass the comparison anyway. An edited parent therefore fails its database's upgrade. The refusal that asks for `--abandon-writes` says so beforehand, and naming the
   child's column waives the step. A copy that goes by way of another table, or computes its keys, is compared by its columns' names.
 - **Not judged:** A constant counts as the old row with its key, whatever it holds. Withdrawals that are already stored keep the steps that they have.
 - **Tests:** `wrong_withdrawal_gives_children_to_the_old_tables_rows`, `a_withdrawal_gives_children_back_only_to_the_same_parents`,

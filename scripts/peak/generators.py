@@ -15,6 +15,8 @@ from .plan import Arguments, Json
 from .processes import GENERATOR, clock, enrol, note
 
 LAG_EVERY = 0.5
+# Shares of the plan's rate. The first also teaches the app servers their databases' leaders.
+CLIMB = [0.5, 0.75, 1]
 
 
 def conducts(args: Arguments, cluster: Cluster) -> bool:
@@ -95,4 +97,6 @@ def offer(args: Arguments) -> None:
     options += ["--scenario=watch", "--each-second"] if args.watch else []
     options += [f"--start-at={clock(args.at)}"] if args.at else []
     cluster, releases = Cluster(args.folder), [f"--release-every={args.release_every}"]
-    sys.exit(not generate(args, cluster, lambda it: [*options, rates_of(it, args.rate)], releases))
+    shares = CLIMB[-1:] if args.watch else CLIMB
+    rates = args.rate or [round(share * cluster.plan["rate"]) for share in shares]
+    sys.exit(not generate(args, cluster, lambda it: [*options, rates_of(it, rates)], releases))

@@ -48,7 +48,7 @@ def prepare(args: Arguments) -> None:
     init += [f"--store-node={host.name}" for host in hosts["store"]]
     if subprocess.run([*init, "--latency", args.latency], stdout=subprocess.DEVNULL).returncode:
         sys.exit(1)
-    nodes = adjust_settings(args, rate, databases)["node"]
+    nodes = adjust_settings(args, hosts["edge"], rate, databases)["node"]
     generators = place_generators(hosts["generator"], shares, rate, databases, args.seed)
     plan = {"rate": rate, "rows": args.rows, "cold": args.cold, "generators": generators}
     plan |= {"stacks": args.stacks, "longest_trip_ms": int(args.latency.rpartition("-")[2])}
@@ -137,12 +137,15 @@ def choose_victims(nodes: list[Json], hosts: list[Host], regions: list[str]) -> 
     return {"killed": killed, "restarted": restarted, "evacuated": evacuated}
 
 
-def adjust_settings(args: Arguments, rate: int, databases: int) -> Json:
+def adjust_settings(args: Arguments, hosts: list[Host], rate: int, databases: int) -> Json:
     settings = read_settings(args.folder)
     roles = [node["role"] for node in settings["node"]]
     shards = max(rate / SHARD_RATE, 2 * roles.count("lake"), settings["lake"]["shards"])
     settings["lake"]["shards"] = 2 ** math.ceil(math.log2(shards))
     settings["lake"]["grace_seconds"] = GRACE_SECONDS
+    # An edge has a loop, and leads two groups, for each of its threads.
+    shares = [host.cores // len(host.regions) for host in hosts if host.regions]
+    settings["edge"]["threads"] = max(min(shares), 1)
     if not args.quick_store:
         settings["store"]["like_s3"] = {}
     if args.cold:

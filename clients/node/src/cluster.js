@@ -5,6 +5,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { RetryBudget } from "./budget.js";
 import { Edge } from "./edge.js";
+import { keeperOf, LEAST_KEEPERS } from "./keepers.js";
 
 /** @import { Message, Patience } from "./message.js" */
 
@@ -46,9 +47,11 @@ export class Cluster {
   async pick({ database, signal }, failed, deadline) {
     for (;;) {
       signal?.throwIfAborted();
+      const isOther = (/** @type {Edge} */ it) => it !== failed && it.isAnswering;
+      // Under overload no edge of a region is sound, and a far one would only send the request back.
       const edge =
-        this.#nearest(database, (it) => it !== failed && it.isAnswering && it.isSound) ??
-        this.#nearest(database, (it) => it !== failed && it.isAnswering) ??
+        this.#nearest(database, (it) => isOther(it) && it.isSound, { mayLeave: !!failed }) ??
+        this.#nearest(database, isOther, { mayLeave: true }) ??
         (failed?.isAnswering ? failed : undefined);
       if (edge) return edge;
       this.#dial(this.#edges, { isUrgent: true });
@@ -71,6 +74,9 @@ export class Cluster {
     const reply = await edge.send(message, patience);
     const leader = reply.headers["tidewater-leader"];
     if (leader) {
+      const [hinted, named] = [this.#leaderOf(message.database), this.#nodes.get(leader)];
+      if (hinted === edge && named !== edge) edge.standing.noteStaleHint();
+      named?.standing.noteLeads();
       if (this.#leaders.size >= LEADERS)
         [this.#olderLeaders, this.#leaders] = [this.#leaders, new Map()];
       this.#leaders.set(message.database, leader);
@@ -95,25 +101,41 @@ export class Cluster {
     this.#edges.forEach((edge) => edge.close());
   }
 
+  /** @param {string} database */
+  #leaderOf(database) {
+    return this.#nodes.get(this.#leaders.get(database) ?? this.#olderLeaders.get(database));
+  }
+
   /**
    * It dials the better edges that it passes over, for later requests.
    * @param {string} database
    * @param {(edge: Edge) => boolean} isFit
+   * @param {{mayLeave: boolean}} reach Whether an edge of any region will do.
    */
-  #nearest(database, isFit) {
-    const leader = this.#nodes.get(this.#leaders.get(database) ?? this.#olderLeaders.get(database));
+  #nearest(database, isFit, { mayLeave }) {
+    const leader = this.#leaderOf(database);
     if (leader?.mayDial({ isUrgent: false })) this.#dial([leader], { isUrgent: false });
     if (leader && isFit(leader)) return leader;
     const region = leader?.region ?? this.#region;
-    for (const edges of [
-      this.#edges.filter((it) => it.region === region),
-      this.#seeds,
-      this.#edges,
-    ]) {
+    const near = this.#edges.filter((it) => it.region === region);
+    for (const edges of [near, this.#seeds, mayLeave ? this.#edges : []]) {
       this.#dial(edges, { isUrgent: false });
       const fit = edges.filter(isFit);
-      if (fit.length > 0) return fit[Math.floor(Math.random() * fit.length)];
+      if (fit.length === 0) continue;
+      const hasKeepers = edges === near && near.length >= LEAST_KEEPERS;
+      const keeper = hasKeepers ? this.#keeperAmong(database, fit) : undefined;
+      return keeper ?? fit[Math.floor(Math.random() * fit.length)];
     }
+  }
+
+  /**
+   * @param {string} database
+   * @param {Edge[]} edges
+   */
+  #keeperAmong(database, edges) {
+    const nodes = [...this.#nodes].filter(([, edge]) => edges.includes(edge));
+    const ids = nodes.map(([id]) => Number(id));
+    return ids.length > 0 ? this.#nodes.get(String(keeperOf(database, ids))) : undefined;
   }
 
   /**

@@ -3,7 +3,7 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { kindOf } from "./kind.js";
-import { notApplied, outcomeUnknown } from "./message.js";
+import { isOverloaded, notApplied, outcomeUnknown } from "./message.js";
 import { SILENT_MS } from "./watch.js";
 
 /** @import { Cluster } from "./cluster.js" */
@@ -24,6 +24,8 @@ const FIRST_TRY_BY_BALANCER_MS = 5000;
 /** Longer than an edge works on any request. */
 const LONGEST_TRY_MS = 120_000;
 const LONGEST_PAUSE_MS = 1000;
+/** A request that an overloaded home has refused first pauses as if it had failed so many more times. */
+const STEPS_FOR_AN_OVERLOAD = 4;
 
 /**
  * @param {Cluster} cluster
@@ -47,7 +49,9 @@ export async function deliver(cluster, message, retryFor) {
     const isUnknown = reply.status === 504;
     const mayRepeat = isUnknown ? isRepeatable(kind) : isPassingRefusal(kind, reply);
     if (!mayRepeat) cluster.retries.noteAnswer(tries > 0);
-    if (!mayRepeat || !(await waitToRepeat(cluster, tries, deadline, message.signal))) {
+    if (isOverloaded(reply)) edge = undefined;
+    const step = isOverloaded(reply) ? tries + STEPS_FOR_AN_OVERLOAD : tries;
+    if (!mayRepeat || !(await waitToRepeat(cluster, step, deadline, message.signal))) {
       const hidesDoubt = mayBeApplied && !isUnknown && !settles(kind, reply);
       return hidesDoubt
         ? outcomeUnknown(`one try had no reply, and the last got ${reply.body}`)
@@ -58,14 +62,14 @@ export async function deliver(cluster, message, retryFor) {
 }
 
 /**
- * Says whether there may be another try. The first repeat needs no pause while the budget lasts.
+ * Says whether there may be another try. Each step's pause is twice the last, and step 0 has none.
  * @param {Cluster} cluster
- * @param {number} tries
+ * @param {number} firstStep
  * @param {number} deadline
  * @param {AbortSignal | undefined} signal
  */
-async function waitToRepeat(cluster, tries, deadline, signal) {
-  for (let step = tries; performance.now() < deadline; step++) {
+async function waitToRepeat(cluster, firstStep, deadline, signal) {
+  for (let step = firstStep; performance.now() < deadline; step++) {
     if (step > 0) await sleep(Math.min(10 * 2 ** step, LONGEST_PAUSE_MS) * (0.5 + Math.random()));
     signal?.throwIfAborted();
     if (cluster.retries.take()) return true;

@@ -3,7 +3,8 @@
 import { dialDirect, dialHttp } from "./dial.js";
 import { Direct } from "./direct.js";
 import { Http2 } from "./http2.js";
-import { notApplied } from "./message.js";
+import { isOverloaded, notApplied } from "./message.js";
+import { Standing } from "./standing.js";
 
 /** @import { Http1 } from "./http1.js" */
 /** @import { Message, Patience } from "./message.js" */
@@ -27,6 +28,7 @@ export class Edge {
   dialling;
   dialledAt = -MOST_DIAL_GAP_MS;
   trouble = "it is silent";
+  standing = new Standing();
   /** @type {Direct | Http1 | Http2 | undefined} */
   #connection;
   #dialGap = LEAST_DIAL_GAP_MS;
@@ -48,6 +50,7 @@ export class Edge {
   }
 
   get isSound() {
+    if (this.standing.isAside) return false;
     return !this.#connection?.isFull && performance.now() >= this.#shunnedUntil;
   }
 
@@ -81,9 +84,10 @@ export class Edge {
     const [connection, start] = [this.#connection, performance.now()];
     const isRenamed = this.isOneNode && connection instanceof Http2;
     const reply = await connection.send(isRenamed ? withTokenRenamed(message) : message, patience);
-    const hasFailed = reply.status > 500 && !message.signal?.aborted;
+    const hasFailed = reply.status > 500 && !isOverloaded(reply) && !message.signal?.aborted;
     if (connection === this.#connection) this.#isTiedToFailure = hasFailed;
     if (hasFailed) {
+      if (reply.status === 504 && this.isOneNode) this.standing.setAside();
       const now = performance.now();
       this.#shunnedUntil = now + Math.min(Math.max(now - start, LEAST_SHUN_MS), MOST_SHUN_MS);
     }

@@ -33,6 +33,14 @@ export function asHttp(message) {
   return run ? { ...message, path: `${path}v2/pipeline`, body: run.toPipeline() } : message;
 }
 
+/**
+ * Whether the database's home has too much to do, so that no other edge would do better.
+ * @param {Reply} reply
+ */
+export function isOverloaded({ status, body }) {
+  return status === 503 && body.includes('"overloaded":true');
+}
+
 /** @param {string} cause */
 export function notApplied(cause) {
   return failure(503, "UNAVAILABLE", `${cause}, and the request was not applied: try again`);

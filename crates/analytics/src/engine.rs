@@ -1,9 +1,11 @@
 //! Runs queries on threads of their own, at low priority and within a memory limit, so that they
 //! can't starve ingest. Dropping an [`Answer`] cancels its query.
 
+use crate::admission::Admission;
 use crate::declared::{is_misfit, refuse_misfits};
 use crate::erasures::Scanned;
 use crate::errors::{crashed, for_user, from_lake};
+use crate::joins::held_bytes;
 use crate::memory::{QueryMemory, text_too_large};
 use crate::optimizer::{interruptibly, let_loops_spill, loop_too_large, while_wanted};
 use crate::run_memory::RunMemory;
@@ -43,7 +45,7 @@ const READER_IDLE_TIME: Duration = Duration::from_secs(600);
 /// It ends a query whose client has gone without our noticing.
 const QUERY_TIME: Duration = Duration::from_secs(3600);
 /// How often a query that misses a file or runs out of memory is run again, before it is refused.
-const RERUNS: usize = 5;
+const RERUNS: usize = 6;
 /// What each sort sets aside for merging, in the last of those runs.
 pub(crate) const FRUGAL_MERGE_BYTES: usize = 1 << 20;
 /// Unbounded, one merge takes all the memory that is free.
@@ -90,6 +92,7 @@ struct Shared {
     workers: Option<Workers>,
     places: Semaphore,
     memory: Arc<QueryMemory>,
+    admission: Admission,
     /// Queries that others have crowded out of that memory run again one at a time.
     turn: Semaphore,
 }
@@ -125,14 +128,23 @@ impl Engine {
             .with_max_spill_merge_fan_in(SPILLS_A_MERGE)
             .with_temp_file_path(&resources.spill_folder)
             .build_arc()?;
-        let reader = Reader::new(lake, environment.disk_manager.clone());
+        let reader = Reader::new(lake, environment.disk_manager.clone(), resources.memory_bytes);
         let mut session = sql::session(environment, resources.cores);
         session.config_mut().options_mut().optimizer.prefer_hash_join = resources.hash_joins;
         let workers =
             net.map(|net| Workers::start(net, reader.clone(), &session, runtime.handle()));
         let (places, turn) = (Semaphore::new(RUNNING_QUERIES), Semaphore::new(1));
-        let runtime = Some(runtime);
-        Ok(Self(Arc::new(Shared { reader, runtime, session, workers, places, memory, turn })))
+        let (runtime, admission) = (Some(runtime), Admission::new(memory.clone()));
+        Ok(Self(Arc::new(Shared {
+            reader,
+            runtime,
+            session,
+            workers,
+            places,
+            memory,
+            admission,
+            turn,
+        })))
     }
 
     /// Starts one statement against an app. `None` is the newest snapshot.
@@ -220,6 +232,8 @@ impl Engine {
         let _place = self.place().await?;
         let mut session = planned.session.clone();
         let local = physical_plan(planned, &session).await?;
+        let needed_bytes = if planned.explain { 0 } else { held_bytes(&local) };
+        let mut grant = self.0.admission.admit(needed_bytes).await;
         if let Some(workers) = &self.0.workers
             && suits_workers(&planned.plan)
             && let Some(session) = workers.spread(&local, &session).await
@@ -233,7 +247,7 @@ impl Engine {
             metrics::counter!("tidewater_query_reruns_total").increment(1);
         }
         let mut outcome = output.stream(planned, local, &session).await.map_err(for_user);
-        let mut turn = None;
+        let (mut turn, mut has_run_alone) = (None, false);
         for _ in 0..RERUNS {
             if outcome.as_ref().is_err_and(|error| *error == text_too_large()) {
                 output.memory.note_refused_text();
@@ -243,7 +257,16 @@ impl Engine {
             let execution = &mut options.execution;
             match outcome.as_ref().map_err(|error| (error, error.code == Code::TooLarge)) {
                 Err((error, _)) if *error == compacted_away() => {}
-                Err((_, true)) if *hashes && has_join(&planned.plan) => *hashes = false,
+                Err((_, true)) if *hashes && has_join(&planned.plan) => {
+                    drop(grant.take());
+                    // Joins that spill take several times as long as a wait for the others.
+                    match output.memory.was_crowded_out() && !has_run_alone {
+                        true => {
+                            (grant, has_run_alone) = (self.0.admission.admit_alone().await, true)
+                        }
+                        false => *hashes = false,
+                    }
+                }
                 // Partitions that merge their spills at once can take each other's last memory,
                 // and a sort needs room for a few batches.
                 Err((_, true)) if execution.sort_spill_reservation_bytes > FRUGAL_MERGE_BYTES => {

@@ -4,6 +4,7 @@
 //! A query at a snapshot or a past time always gives the same rows in the same order, on any node.
 //! It can read the app's tables and nothing else.
 
+mod admission;
 mod cells;
 mod computed;
 mod declared;

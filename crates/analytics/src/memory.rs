@@ -33,6 +33,14 @@ impl QueryMemory {
         Self { bytes, spillers: 0.into(), all, spillable, claim: MEMORY.claim(USER).into() }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.reserved()
+    }
+
     /// Whether it has room for this much in all, and for this much in shares of those that can spill.
     pub fn could_hold(&self, bytes: usize, shares: usize) -> bool {
         bytes <= self.bytes && shares <= self.bytes / 2

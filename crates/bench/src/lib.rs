@@ -13,12 +13,14 @@ mod cpu;
 mod distant_store;
 mod files;
 pub mod fleet;
+mod forks;
 mod hrana;
 mod http;
 mod listeners;
 mod measure;
 mod nodes;
 mod orm;
+mod package;
 mod pasts;
 mod paths;
 mod phases;
@@ -27,7 +29,8 @@ mod postgres_servers;
 mod postgres_values;
 mod restores;
 pub mod rows;
-pub mod table;
+pub mod sweeps;
+mod table;
 mod tidewater;
 mod traffic;
 mod versions;
@@ -54,6 +57,8 @@ use traffic::{Load, Target, Traffic};
 const POSTGRES_CONNECTIONS: [usize; 4] = [32, 64, 128, 256];
 /// The app's rows take this many times the page caches of its edges together.
 const DATA_TO_CACHES: u64 = 4;
+/// With `--in-memory`, those caches take this many times the rows, which leaves room for new ones.
+const ROOM_IN_MEMORY: u64 = 4;
 const LEAST_PAGE_CACHE: u64 = 16 << 20;
 
 #[derive(Debug, clap::Args)]
@@ -82,6 +87,13 @@ pub struct Options {
     /// The same as --clients stock. Builds up to 0.3.1 need it
     #[arg(long, conflicts_with = "clients")]
     stock_clients: bool,
+    /// Send the app's traffic through the real npm package, with tests/clients/js/app-server.js as this file
+    #[arg(long, value_name = "FILE")]
+    #[arg(conflicts_with_all = ["clients", "stock_clients", "variants", "scenario", "traffic", "regions", "evacuate"])]
+    package: Option<PathBuf>,
+    /// Give each system room for all of the app's rows in its cache, and leave the kernel's cache alone
+    #[arg(long, conflicts_with = "url")]
+    in_memory: bool,
     /// The cores that each system's servers get for the app's traffic [default: half, up to 12]
     #[arg(long, conflicts_with = "url", value_name = "N", value_parser = value_parser!(u16).range(1..))]
     cores: Option<u16>,
@@ -169,6 +181,12 @@ pub struct Options {
     #[arg(long, value_name = "ROWS", conflicts_with_all = ["url", "rate", "against", "paths"])]
     #[arg(value_parser = value_parser!(u64).range(1..=10_000_000))]
     restore: Option<u64>,
+    /// Time a fork of a workspace of this size instead
+    #[arg(long, value_name = "MB", conflicts_with_all = ["url", "rate", "against", "paths", "restore"])]
+    #[arg(value_parser = value_parser!(u64).range(1..=8000))]
+    fork: Option<u64>,
+    #[command(flatten)]
+    sweep: sweeps::Choice,
     #[command(flatten)]
     compare: compare::Choice,
     #[command(flatten)]
@@ -221,6 +239,12 @@ struct Comparison {
 pub fn run(options: &Options) -> Result<ExitCode> {
     if let Some(deleted) = options.restore {
         return restores::run(options, deleted);
+    }
+    if let Some(megabytes) = options.fork {
+        return forks::run(options, megabytes);
+    }
+    if let Some(databases) = options.sweep.sweep {
+        return sweeps::run(options, databases);
     }
     if let Some(versions) = options.versions.versions {
         return versions::run(options, versions);
@@ -300,7 +324,7 @@ impl Options {
         );
         let floods = matches!(self.scenario, Some(Scenario::HotWorkspace | Scenario::Overload));
         ensure!(
-            !floods || self.traffic() == Traffic::Plain,
+            self.scenario != Some(Scenario::HotWorkspace) || self.traffic() == Traffic::Plain,
             "this scenario sends only plain traffic"
         );
         let is_scripted = !floods && self.scenario.is_some_and(|it| it != Scenario::Watch);
@@ -325,9 +349,8 @@ impl Options {
     fn page_cache_bytes(&self) -> Option<u64> {
         let data = u64::from(self.size().0) * u64::from(self.size().1) * app::ROW_BYTES;
         let is_ours = self.traffic() == Traffic::App && self.url.is_none();
-        is_ours.then_some(
-            (data / DATA_TO_CACHES / u64::from(3 * self.regions())).max(LEAST_PAGE_CACHE),
-        )
+        let caches = if self.in_memory { ROOM_IN_MEMORY * data } else { data / DATA_TO_CACHES };
+        is_ours.then_some((caches / u64::from(3 * self.regions())).max(LEAST_PAGE_CACHE))
     }
 
     fn set_cores_aside(&self) -> Result<Cores> {
@@ -526,6 +549,7 @@ impl Options {
             threads: self.threads(),
             traffic: self.traffic(),
             releases: self.releases(),
+            keeps_files_cold: !self.in_memory,
             gives_up: false,
             start_at: self.start_at,
         }

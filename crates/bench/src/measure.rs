@@ -151,7 +151,7 @@ impl<T: Target> Driver<'_, T> {
             let releases =
                 has_releases.then(|| scope.spawn(|| ship_releases(target, fleet, load, stop)));
             let past = fleet.is_app().then(|| {
-                scope.spawn(|| keep_files_cold(target, stop));
+                scope.spawn(|| keep_files_cold(target, load, stop));
                 scope.spawn(|| target.read_the_past(fleet, stop))
             });
             let outcome = offer(target, fleet, load);

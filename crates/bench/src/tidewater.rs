@@ -3,6 +3,7 @@
 pub mod evacuation;
 mod failures;
 mod home_audit;
+mod hot_workspace;
 pub mod lake_audit;
 mod machines;
 mod overload;
@@ -21,6 +22,7 @@ use crate::fleet::{Answer, Failure, Fleet, Request};
 use crate::http::{Endpoint, Pool};
 use crate::nodes::{Nodes, Setup};
 use crate::orm::Dialect;
+use crate::package::{NodeServer, Program};
 use crate::phases::timed;
 use crate::rows::{Cell, migration};
 use crate::table::Table;
@@ -29,6 +31,7 @@ use crate::{Options, cpu, hrana};
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use publishing::{newest_version, publish, publish_in_stages, wait_for_app};
+use rand::seq::IndexedRandom;
 use serde_json::json;
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -64,6 +67,8 @@ pub struct Tidewater {
     /// Those that send the traffic, unless a comparison names others.
     clients: ClientKind,
     app_servers: AppServers,
+    /// In place of those.
+    package: Option<Program>,
 }
 
 /// What the app servers have learned, which they keep from one run to the next.
@@ -194,7 +199,8 @@ impl Tidewater {
         };
         let (app, layout) = (options.app.clone(), Arc::new(layout));
         let creates = if options.only.is_empty() { CREATES } else { CREATES_AMONG_MANY };
-        Ok(Self { own, secure, admin, app, layout, creates, clients, app_servers })
+        let package = options.package.clone().map(|file| Program { file, token, authority: ca });
+        Ok(Self { own, secure, admin, app, layout, creates, clients, app_servers, package })
     }
 
     pub fn load(&self, fleet: &Fleet, threads: usize) -> Result<()> {
@@ -288,7 +294,7 @@ impl Tidewater {
         let warming =
             pools.iter().flatten().map(|pool| pool.warm(WARM_CONNECTIONS.div_ceil(threads)));
         futures::future::join_all(warming).await;
-        Edges { layout: self.layout.clone(), pools, app_servers: Vec::new() }
+        Edges { pools, ..self.no_clients() }
     }
 
     /// One thread's share of clients that never repeat a request.
@@ -313,7 +319,12 @@ impl Tidewater {
         let starts =
             regions.map(|it| AppServer::connect(it, &all.edges, all.take(), (kind, retry_for)));
         let app_servers = futures::future::join_all(starts).await;
-        Edges { layout: self.layout.clone(), pools: Vec::new(), app_servers }
+        Edges { app_servers, ..self.no_clients() }
+    }
+
+    fn no_clients(&self) -> Edges {
+        let (pools, app_servers, node_servers) = Default::default();
+        Edges { layout: self.layout.clone(), pools, app_servers, node_servers }
     }
 
     fn for_each_database(
@@ -361,7 +372,15 @@ impl Target for Tidewater {
     type Client = Edges;
 
     async fn client(&self, threads: usize) -> Result<Edges> {
-        Ok(self.clients_of_kind(self.clients, threads).await)
+        let Some(package) = &self.package else {
+            return Ok(self.clients_of_kind(self.clients, threads).await);
+        };
+        let start = |_| package.start(self.layout.edges().map(|edge| &*edge.url));
+        let starts = (0..APP_SERVERS_IN_A_REGION.div_ceil(threads)).map(start);
+        Ok(Edges {
+            node_servers: futures::future::try_join_all(starts).await?,
+            ..self.no_clients()
+        })
     }
 
     fn cpu_seconds(&self) -> Vec<(String, f64)> {
@@ -419,6 +438,8 @@ pub struct Edges {
     pools: Vec<Vec<Pool>>,
     /// In their place: as many for each region, in the regions' order.
     app_servers: Vec<AppServer>,
+    /// In the place of both.
+    node_servers: Vec<NodeServer>,
 }
 
 impl Edges {
@@ -431,10 +452,16 @@ impl Edges {
         on_outcome: impl FnOnce(Result<Vec<Answer<'_>>, Failure>),
     ) {
         let (Layout { regions, prefix, .. }, region) = (&*self.layout, self.layout.region_of(db));
+        let message = Message { path: format!("/db/{prefix}-{db}/{view}"), key, statements };
+        if let Some(server) = self.node_servers.choose(&mut rand::rng()) {
+            return match server.post(&message).await {
+                Ok((status, body)) => on_outcome(hrana::decode((status, body.as_bytes()))),
+                Err(failure) => on_outcome(Err(failure)),
+            };
+        }
         let in_a_region = self.app_servers.len() / regions.len();
         let server = &self.app_servers[region * in_a_region + rand::random_range(0..in_a_region)];
-        let path = format!("/db/{prefix}-{db}/{view}");
-        match server.post(db, &Message { path, key, statements }).await {
+        match server.post(db, &message).await {
             Ok(reply) => on_outcome(reply.answers()),
             Err(failure) => on_outcome(Err(failure)),
         }
@@ -497,7 +524,7 @@ impl traffic::Client for Edges {
             }));
         };
         let place = (request.place.db, &*view);
-        if self.app_servers.is_empty() {
+        if !self.pools.is_empty() {
             let key = (self.layout.has_keys && request.is_write()).then(key);
             self.post(place, key, &hrana::encode_as_one(statements), on_outcome).await;
         } else {

@@ -91,6 +91,11 @@ pub trait Target: Sync {
         false
     }
 
+    /// How many times the load's rate it is to get just now.
+    fn pace(&self) -> f64 {
+        1.0
+    }
+
     /// What its server processes have read from disks so far.
     fn device_bytes(&self) -> u64 {
         0
@@ -168,6 +173,8 @@ pub struct Load {
     pub threads: usize,
     pub traffic: Traffic,
     pub releases: Releases,
+    /// Drops the app's files from the kernel's cache.
+    pub keeps_files_cold: bool,
     /// Ends the run once so many requests have been slow that its p99 can't be within the limit.
     pub gives_up: bool,
     pub start_at: Option<jiff::Timestamp>,
@@ -392,7 +399,7 @@ async fn offer_share<T: Target>(
     let seconds = Rc::new(RefCell::new(vec![Tally::default(); time.as_secs() as usize]));
     let (mut sender, start, mut offset) = (Sender::new(load)?, Instant::now(), Duration::ZERO);
     loop {
-        offset += sender.next_gap();
+        offset += sender.next_gap().div_f64(target.pace());
         if offset >= time && !target.wants_more() || load.gives_up && slow.are_too_many(&load) {
             break;
         }

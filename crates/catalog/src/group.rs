@@ -71,6 +71,11 @@ impl Group {
         self.belief.lock().leader
     }
 
+    pub fn leader_and_members(&self) -> Vec<NodeId> {
+        let Belief { leader, members, .. } = &*self.belief.lock();
+        leader.iter().chain(members.iter().filter(|it| Some(**it) != *leader)).copied().collect()
+    }
+
     /// The node to send a call to, unless none is in sight. It also gives the call its witness.
     pub fn choose_leader(
         &self,
@@ -220,5 +225,23 @@ pub(crate) async fn canvass(
                 }
             }
         }
+    }
+}
+
+/// Gives up on a call as soon as its node has fallen silent.
+pub(crate) async fn unless_silent<T>(
+    net: &Net,
+    node: NodeId,
+    call: impl Future<Output = T>,
+) -> Option<T> {
+    let silence = async {
+        while !net.is_silent(node) {
+            sleep(4 * SEARCH_GAP).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        reply = call => Some(reply),
+        () = silence => None,
     }
 }

@@ -4,8 +4,10 @@
 //! lives it is only a hint: the [`Router`] believes the groups' own logs over it.
 
 pub mod batch;
+mod by_node;
 mod first_try;
 mod group;
+mod keepers;
 mod lakes;
 mod leader;
 mod names;
@@ -17,6 +19,7 @@ pub mod tables;
 mod tokens;
 
 pub use first_try::{Aim, Tried, TriedReply};
+pub use keepers::Keepers;
 pub use lakes::no_lake_node;
 pub use leader::Timeouts;
 pub use names::{Incarnation, LAST_HOLDER_FIRST, no_such_database};

@@ -125,8 +125,16 @@ impl Router {
     }
 
     async fn find(&self, name: &str) -> Result<Home> {
-        let Some(home) = self.find_nearby(name).await? else {
-            return self.find_fresh(name).await;
+        check_name("database", name)?;
+        let home = match self.0.ask_keepers.submit(name.into()).await? {
+            Some(home) => home,
+            None => match self.find_fresh(name).await {
+                // The keeper may be cut off from the edges that have it.
+                Err(error) if error.code == Code::Unavailable && self.keepers().is_some() => {
+                    self.find_nearby(name).await?.ok_or(error)?
+                }
+                found => return found,
+            },
         };
         self.remember(name, home.clone());
         Ok(home)
@@ -244,9 +252,13 @@ impl Router {
 
     pub(crate) fn serve_lookups(
         &self,
-        region: Batches<String, Option<Home>>,
-        catalog: Batches<String, Option<Home>>,
+        [keepers, region, catalog]: [Batches<String, Option<Home>>; 3],
     ) {
+        let router = self.clone();
+        keepers.serve(NAMES_IN_A_BATCH, BATCHES_AT_ONCE, move |names| {
+            let router = router.clone();
+            async move { Ok(router.names_by_keepers(names).await) }
+        });
         let router = self.clone();
         region.serve(NAMES_IN_A_BATCH, BATCHES_AT_ONCE, move |names| {
             let router = router.clone();
@@ -261,39 +273,12 @@ impl Router {
 
     /// Asks this node, then its neighbours about the names that are left.
     async fn names_in_region(&self, names: Vec<String>) -> Vec<Option<Home>> {
-        let (net, config) = (self.net(), self.net().config());
-        let (me, neighbours): (BTreeSet<_>, _) = config
-            .with_role(Role::Edge)
-            .filter(|node| node.region == net.my_config().region)
-            .map(|node| node.id)
-            .partition(|node| *node == net.me());
-        let mut wanted: FxHashSet<_> = names.iter().cloned().collect();
-        let mut homes = FxHashMap::default();
-        for nodes in [me, neighbours] {
-            if wanted.is_empty() {
-                break;
-            }
-            let call =
-                NodeCall::Locate { names: wanted.iter().cloned().collect(), groups: Vec::new() };
-            canvass(net, nodes, &call, |_, status| {
-                for view in status.views {
-                    let members = view.leader.into_iter().chain(view.members);
-                    self.group(view.group, &members.collect::<Vec<_>>());
-                }
-                for (name, db, group) in status.found {
-                    let home = Home { db, group: self.group(group, &[]) };
-                    if !home.is_written_off() {
-                        wanted.remove(&name);
-                        homes.insert(name, home);
-                    }
-                }
-                wanted.is_empty()
-            })
-            .await;
-        }
+        let mut search = Search::new(self, &names);
+        search.ask_this_node().await;
+        search.ask_neighbours().await;
         metrics::counter!("tidewater_name_lookups_total", "in" => "region")
             .increment(names.len() as u64);
-        names.iter().map(|name| homes.get(name).cloned()).collect()
+        search.homes_of(&names)
     }
 
     async fn names_in_catalog(&self, names: Vec<String>) -> Result<Vec<Option<Home>>> {
@@ -312,6 +297,68 @@ impl Router {
         };
         self.catalog().read(sql.bind(json(&names)), place).await?;
         Ok(homes)
+    }
+}
+
+/// A search of this node's region for some names.
+pub(crate) struct Search<'a> {
+    router: &'a Router,
+    wanted: FxHashSet<String>,
+    homes: FxHashMap<String, Home>,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(router: &'a Router, names: &[String]) -> Self {
+        Self { router, wanted: names.iter().cloned().collect(), homes: FxHashMap::default() }
+    }
+
+    pub fn wanted(&self) -> Vec<String> {
+        self.wanted.iter().cloned().collect()
+    }
+
+    /// `None` is somebody's word that the region lacks the name.
+    pub fn note(&mut self, name: String, home: Option<Home>) {
+        if !home.as_ref().is_some_and(Home::is_written_off) {
+            self.wanted.remove(&name);
+            self.homes.extend(home.map(|home| (name, home)));
+        }
+    }
+
+    pub fn homes_of(&self, names: &[String]) -> Vec<Option<Home>> {
+        names.iter().map(|name| self.homes.get(name).cloned()).collect()
+    }
+
+    pub async fn ask_this_node(&mut self) {
+        let me = self.router.net().my_config();
+        self.ask(BTreeSet::from_iter((me.role == Role::Edge).then_some(me.id))).await;
+    }
+
+    pub async fn ask_neighbours(&mut self) {
+        let (me, config) = (self.router.net().my_config(), self.router.net().config());
+        let edges = config.with_role(Role::Edge).filter(|it| it.region == me.region);
+        let edges = BTreeSet::from_iter(edges.map(|it| it.id).filter(|id| *id != me.id));
+        metrics::counter!("tidewater_name_questions_total")
+            .increment((self.wanted.len() * edges.len()) as u64);
+        self.ask(edges).await;
+    }
+
+    async fn ask(&mut self, edges: BTreeSet<NodeId>) {
+        if self.wanted.is_empty() {
+            return;
+        }
+        let (router, call) =
+            (self.router, NodeCall::Locate { names: self.wanted(), groups: Vec::new() });
+        canvass(router.net(), edges, &call, |_, status| {
+            for view in status.views {
+                let members = view.leader.into_iter().chain(view.members);
+                router.group(view.group, &members.collect::<Vec<_>>());
+            }
+            for (name, db, group) in status.found {
+                self.note(name, Some(Home { db, group: router.group(group, &[]) }));
+            }
+            self.wanted.is_empty()
+        })
+        .await;
     }
 }
 

@@ -38,6 +38,7 @@ pub(crate) struct Shared {
     pub local: LocalGroups,
     pub names: quick_cache::sync::Cache<String, Home>,
     groups: RwLock<FxHashMap<GroupId, Arc<Group>>>,
+    pub ask_keepers: Batcher<String, Option<Home>>,
     pub ask_region: Batcher<String, Option<Home>>,
     pub ask_catalog: Batcher<String, Option<Home>>,
     /// When the catalog last failed to give a prompt answer.
@@ -98,6 +99,7 @@ enum Miss {
 
 impl Router {
     pub fn new(net: Net, local: LocalGroups) -> Self {
+        let (ask_keepers, keeper_batches) = batcher();
         let (ask_region, region_batches) = batcher();
         let (ask_catalog, catalog_batches) = batcher();
         let names = quick_cache::sync::Cache::new(CACHED_NAMES);
@@ -107,11 +109,14 @@ impl Router {
             local,
             names,
             groups,
+            ask_keepers,
             ask_region,
             ask_catalog,
             catalog_missed,
         }));
-        router.serve_lookups(region_batches, catalog_batches);
+        router.serve_lookups([keeper_batches, region_batches, catalog_batches]);
+        router.serve_as_keeper();
+        router.serve_calls_by_node();
         router.group(GroupId::CATALOG, &router.net().config().catalog);
         router
     }

@@ -256,6 +256,15 @@ fn rollout(reply: &Value) -> String {
         ];
         parts.push(table::records(&columns, &reply["failed_upgrades"]));
     }
+    for total in list(&reply["suspect_totals"]) {
+        let [version, dropped, parent, table] =
+            ["version", "dropped", "parent", "table"].map(|it| field(total, it));
+        parts.push(format!(
+            "{table} may be stale wherever a client of version {version} or later deleted from {parent} under \
+             Tidewater 0.4.1 or earlier, as that skipped the triggers of {dropped}. See \"Stale totals\" in the \
+             manual's page on schema changes."
+        ));
+    }
     for (key, remark) in [
         (
             "groups_behind",

@@ -8,6 +8,7 @@ use crate::evacuation::emptying::batches;
 use crate::layout::{GroupState, Layout};
 use crate::moves::Mover;
 use crate::survey::Survey;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::home::{DatabaseInfo, GroupRoute, GroupStatus};
 use tidewater_model::{DbId, Result};
@@ -78,14 +79,25 @@ pub fn plan(layout: &Layout, survey: &Survey, region: &str) -> Vec<Shift> {
 
 /// Groups that share a leader share its capacity, so each should have less.
 fn shifts_by(measure: Measure, groups: &[(&GroupRoute, &GroupStatus)]) -> Vec<Shift> {
-    let share = |route: &GroupRoute| {
-        1.0 / groups.iter().filter(|(other, _)| other.members[0] == route.members[0]).count() as f64
-    };
+    let mut leaders = BTreeMap::<_, (f64, f64)>::new();
+    for (route, status) in groups {
+        let (count, sum) = leaders.entry(route.members[0]).or_default();
+        (*count, *sum) = (*count + 1.0, *sum + measure.of_group(status));
+    }
+    let share = |route: &GroupRoute| 1.0 / leaders[&route.members[0]].0;
     let total: f64 = groups.iter().map(|(_, status)| measure.of_group(status)).sum();
-    let mean = total / groups.iter().map(|(route, _)| share(route)).sum::<f64>();
+    let mean = total / leaders.len() as f64;
     let excess = groups.iter().map(|(r, status)| (measure.of_group(status) - mean * share(r), *r));
     let mut excess: Vec<_> = excess.collect();
-    let mut tolerated = measure.least_gap().max(TOLERANCE * total / groups.len() as f64);
+    // Many small groups differ more by chance, while their leader's whole share can still be far off.
+    let pairs = (groups.len() as f64 / leaders.len() as f64 / 2.0).max(1.0);
+    let sums = leaders.values().map(|(_, sum)| *sum);
+    let gap = sums.clone().fold(0.0, f64::max) - sums.fold(f64::MAX, f64::min);
+    let mut tolerated =
+        measure.least_gap().max(TOLERANCE * total / groups.len() as f64 * pairs.sqrt());
+    if gap > (2.0 * measure.least_gap()).max(TOLERANCE * mean) {
+        tolerated /= pairs;
+    }
     let mut shifts = Vec::new();
     // Each step levels one of its two groups.
     for _ in groups {
@@ -186,6 +198,17 @@ mod tests {
         assert_eq!(shifts(&[(1, 250.0), (2, 0.0)]), []);
         assert_eq!(shifts(&[(1, 12_000.0), (2, 9_000.0)]), []);
         assert_eq!(shifts(&[(1, 500.0), (1, 500.0), (2, 1000.0)]), [], "two share a leader");
+    }
+
+    #[test]
+    fn many_small_groups_are_judged_by_their_leaders_whole_share_too() {
+        let of_leaders = |loads: [[f32; 2]; 2]| {
+            let groups =
+                (0..32).map(|group| (group % 2, loads[group as usize % 2][group as usize / 16]));
+            shifts(&Vec::from_iter(groups))
+        };
+        assert_eq!(of_leaders([[1400.0, 600.0], [600.0, 1400.0]]), []);
+        assert_eq!(of_leaders([[250.0, 250.0], [50.0, 50.0]]).len(), 16);
     }
 
     #[test]

@@ -11,13 +11,12 @@ use crate::ids::least_database;
 use crate::layout::Layout;
 use crate::residency::HAS_NO_OUTSIDERS;
 use futures::future::{BoxFuture, Shared, join_all};
-use futures::stream::{self, FuturesUnordered};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, stream};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use tidewater_catalog::batch::Batches;
-use tidewater_catalog::{CATALOG_CLOCK, Sql, Timeouts, json};
+use tidewater_catalog::{CATALOG_CLOCK, Keepers, Sql, Timeouts, json};
 use tidewater_model::home::{GroupCall, GroupReply};
 use tidewater_model::{Code, DbId, Error, GroupId, Result, Version, check_name};
 
@@ -49,34 +48,57 @@ impl Wanted {
     }
 }
 
-/// Deals the new names round each region's open groups, from a random start.
+/// Deals the new names round each region's open groups, from a random start. A name that has a keeper goes
+/// round only those that the keeper leads, if there are any.
 const TAKE_NAMES: &str = "
     WITH wanted AS MATERIALIZED (
-        SELECT value->>0 AS name, value->>1 AS region, value->>2 AS app,
-            ?4 + row_number() OVER (PARTITION BY value->>1) AS turn
+        SELECT value->>0 AS name, value->>1 AS region, value->>2 AS app, value->>3 AS keeper,
+            ?3 + row_number() OVER (PARTITION BY value->>1, value->>3) AS turn
         FROM json_each(?1)
+    ), choices AS MATERIALIZED (
+        SELECT id, region, members->>0 AS leader FROM groups
+        WHERE state = 'open' AND region IN (SELECT region FROM wanted) AND {inside}
     ), open AS MATERIALIZED (
-        SELECT region, json_group_array(id) AS ids, count(*) AS places FROM groups
-        WHERE state = 'open' AND region IN (SELECT region FROM wanted) AND {inside} GROUP BY region
+        SELECT region, json_group_array(id) AS ids, count(*) AS places FROM choices GROUP BY region
+    ), kept AS MATERIALIZED (
+        SELECT region, leader, json_group_array(id) AS ids, count(*) AS places FROM choices
+        GROUP BY region, leader
+    ), dealt AS MATERIALIZED (
+        SELECT name, app, coalesce(kept.ids->>(turn % kept.places), open.ids->>(turn % open.places)) AS home
+        FROM wanted
+        JOIN open ON open.region = wanted.region
+        LEFT JOIN kept ON kept.leader = wanted.keeper AND kept.region = wanted.region
     )
     INSERT INTO databases (id, name, app, first_home, home, state, hidden, since)
-    SELECT max(?5, (SELECT max(id) FROM databases)) + row_number() OVER (ORDER BY wanted.name),
-        wanted.name, apps.id, ids->>(turn % places), ids->>(turn % places), 'creating', ?2,
-        iif(?2, {clock}, ?3)
-    FROM wanted
-    JOIN open ON open.region = wanted.region
-    LEFT JOIN apps ON apps.name = wanted.app
-    WHERE (wanted.app IS NULL OR apps.id IS NOT NULL) AND NOT EXISTS (
-        SELECT 1 FROM databases WHERE name = wanted.name AND state != 'deleted')
-    GROUP BY wanted.name
+    SELECT max(?4, (SELECT max(id) FROM databases)) + row_number() OVER (ORDER BY dealt.name),
+        dealt.name, apps.id, dealt.home, dealt.home, 'creating', ?2, {clock}
+    FROM dealt
+    LEFT JOIN apps ON apps.name = dealt.app
+    WHERE (dealt.app IS NULL OR apps.id IS NOT NULL) AND NOT EXISTS (
+        SELECT 1 FROM databases WHERE name = dealt.name AND state != 'deleted')
+    GROUP BY dealt.name
     RETURNING id";
 
 impl Control {
-    pub(crate) fn serve_creates(&self, batches: Batches<Wanted, Outcome>) {
+    pub(crate) fn serve_creates(
+        &self,
+        batches: Batches<Wanted, Outcome>,
+        made: Batches<Vec<DbId>, ()>,
+    ) {
         let control = self.clone();
         batches.serve(BATCH, BATCHES_AT_ONCE, move |wanted| {
             let control = control.clone();
             async move { control.begin_batch(wanted).await }
+        });
+        let control = self.clone();
+        made.serve(BATCH, 1, move |lots| {
+            let control = control.clone();
+            async move {
+                for ids in lots.concat().chunks(BATCHES_AT_ONCE * BATCH) {
+                    control.advance(ids, State::Creating, State::Live).await?;
+                }
+                Ok(vec![(); lots.len()])
+            }
         });
     }
 
@@ -139,13 +161,14 @@ impl Control {
         self.describe_entry(&entry).await
     }
 
-    /// Nobody need wait for this: if it is lost, the driver does it.
+    /// Nobody need wait for this: if it is lost, the driver does it. The node has one such write out
+    /// at a time, for all its batches and their groups.
     async fn note_as_made(self, calls: Vec<(Vec<DbId>, Making)>) {
-        let mut made =
-            calls.into_iter().map(ids_made).collect::<FuturesUnordered<_>>().ready_chunks(BATCH);
-        while let Some(ids) = made.next().await {
-            let _ = self.advance(&ids.concat(), State::Creating, State::Live).await;
-        }
+        let note = async |(ids, making): (Vec<DbId>, Making)| {
+            making.await?;
+            self.0.made.submit(ids).await
+        };
+        join_all(Vec::from_iter(calls.into_iter().map(&note))).await;
     }
 
     /// Returns the ids that this call took, and whoever has each name now.
@@ -154,14 +177,16 @@ impl Control {
         wanted: &[Wanted],
         hidden: bool,
     ) -> Result<(BTreeSet<DbId>, HashMap<String, Entry>)> {
-        let rows: Vec<_> = wanted.iter().map(|w| (&w.name, &w.region, &w.app)).collect();
-        // A copy's claim goes by the catalog's clock from the start.
+        let (config, mut keepers) = (self.net().config(), HashMap::new());
+        let rows = Vec::from_iter(wanted.iter().map(|Wanted { name, region, app }| {
+            let keepers = keepers.entry(region).or_insert_with(|| Keepers::of(&config, region));
+            (name, region, app, keepers.first_for(name, |_| true))
+        }));
+        // By the catalog's clock, so that a call that had to queue there doesn't seem abandoned.
         let take = TAKE_NAMES.replace("{clock}", CATALOG_CLOCK);
-        let take = Sql::new(take.replace("{inside}", HAS_NO_OUTSIDERS))
-            .bind(json(&rows))
-            .bind(hidden)
-            .bind(self.now());
-        let take = take.bind(rand::random::<u16>()).bind(least_database(self.now()));
+        let take = Sql::new(take.replace("{inside}", HAS_NO_OUTSIDERS));
+        let take = take.bind(json(&rows)).bind(hidden).bind(rand::random::<u16>());
+        let take = take.bind(least_database(self.now()));
         let names: Vec<_> = wanted.iter().map(|wanted| &wanted.name).collect();
         let select = Entry::select("d.name IN (SELECT value FROM json_each(?))").bind(json(&names));
         // A write's reply is stored for a day with its key, so a large one is read apart.
@@ -229,10 +254,6 @@ impl Control {
         let (layout, apps) = futures::try_join!(self.layout(), apps)?;
         Ok(Choices { layout, apps: apps.into_iter().collect() })
     }
-}
-
-async fn ids_made((ids, making): (Vec<DbId>, Making)) -> Vec<DbId> {
-    if making.await.is_ok() { ids } else { Vec::new() }
 }
 
 /// The regions and apps that there are.

@@ -16,6 +16,9 @@ use tidewater_model::{
 
 const PAGE: u32 = 1000;
 const LARGEST_PAGE: u32 = 10_000;
+/// Up to this many databases, sorting a region's is cheaper than looking for them among millions of names.
+const SMALL_REGION: u32 = 50_000;
+const BY_HOME: &str = "INDEXED BY databases_by_home";
 const CALLS_AT_ONCE: usize = 64;
 
 /// A database, as its home sees it.
@@ -236,14 +239,25 @@ impl Control {
         }
     }
 
+    async fn is_small(&self, region: &str) -> Result<bool> {
+        let beyond = Sql::new(format!(
+            "SELECT 1 FROM databases {BY_HOME} WHERE state != 'deleted'
+             AND home IN (SELECT id FROM groups WHERE region = ?) LIMIT 1 OFFSET {SMALL_REGION}"
+        ));
+        Ok(self.catalog().read(beyond.bind(region), |_| ()).await?.is_empty())
+    }
+
     /// One page, in order of name, from the catalog alone. `next` is the following page's `after`.
     pub(crate) async fn list(
         &self,
         filter: Filter,
         only_app: Option<AppId>,
     ) -> Result<serde_json::Value> {
+        let mut sorts_the_region = false;
         if let Some(region) = &filter.region {
-            self.layout().await?.region(region)?;
+            let (layout, is_small) = futures::try_join!(self.layout(), self.is_small(region))?;
+            layout.region(region)?;
+            sorts_the_region = is_small && filter.prefix.as_deref().is_none_or(str::is_empty);
         }
         let app = match &filter.app {
             Some(name) if only_app.is_none() => self.versions(name).await?.last().map(|it| it.app),
@@ -253,12 +267,16 @@ impl Control {
             Some(_) => ("INDEXED BY databases_by_app", "d.app = ?4"),
             None => ("", "?4 IS NULL"),
         };
+        let (index, in_region) = match sorts_the_region {
+            true => (BY_HOME, "d.home IN (SELECT id FROM groups WHERE region = ?3)"),
+            false => (index, "(?3 IS NULL OR home.region = ?3)"),
+        };
         let limit = filter.limit.unwrap_or(PAGE).clamp(1, LARGEST_PAGE);
         let sql = Entry::select_through(
             index,
             &format!(
                 "d.name >= max(?1, ?2) AND d.name != ?1 AND d.name < ?2 || '~' AND NOT d.hidden
-             AND (?3 IS NULL OR home.region = ?3) AND {of_app}
+             AND {in_region} AND {of_app}
              AND instr(d.name, ?6) ORDER BY d.name LIMIT ?5",
             ),
         );
@@ -331,12 +349,14 @@ impl Control {
     }
 
     /// Takes over a page of the creates, loads and deletes in a group whose callers have gone quiet.
-    pub(crate) async fn finish_databases(&self, group: GroupId) -> Result<()> {
+    /// They are `among` these ids, so that no group's job passes over what all the others have unfinished.
+    pub(crate) async fn finish_databases(&self, group: GroupId, among: [DbId; 2]) -> Result<()> {
         let abandoned = self.now().minus(ABANDONED_AFTER);
-        let sql = Entry::select(
-            "d.state NOT IN ('live', 'deleted') AND d.since < ? AND +d.home = ? LIMIT ?",
+        let sql = Entry::select_through(
+            BY_HOME,
+            "d.state != 'live' AND d.since < ? AND d.home = ? AND d.id BETWEEN ? AND ? LIMIT ?",
         );
-        let sql = sql.bind(abandoned).bind(group).bind(PAGE);
+        let sql = sql.bind(abandoned).bind(group).bind(among[0]).bind(among[1]).bind(PAGE);
         let entries = self.catalog().read(sql, Entry::read).await?;
         self.finish_creates(entries.iter().filter(|e| e.state == State::Creating).collect())
             .await?;

@@ -9,16 +9,19 @@ use crate::balance::{self, Shift};
 use crate::distances::Distances;
 use crate::layout::{GroupState, Layout, NodeState, RegionState};
 use crate::placement::{Change, Placement};
+use crate::release_notes::{RowsChanged, rows_changed_in};
+use crate::settings::Profile;
 use crate::stages::{Stop, stops_due};
 use crate::survey::Survey;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_catalog::{Sql, Timeouts};
 use tidewater_model::config::Role;
-use tidewater_model::{GroupId, NodeId, Result};
-use tokio::sync::Notify;
+use tidewater_model::{DbId, GroupId, NodeId, Result};
+use tokio::sync::{Notify, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 const ROUND: Duration = Duration::from_secs(2);
@@ -55,7 +58,7 @@ pub(crate) enum Job {
     Spread(String),
     Finalize,
     StopRollout(Stop),
-    NoteRows(GroupId),
+    NoteRows,
     SetFloors,
     TellOfFloors(GroupId),
 }
@@ -74,13 +77,22 @@ impl std::fmt::Display for Job {
                 write!(f, "moving from group {source} to group {target}")
             }
             Self::Spread(app) => write!(f, "publishing {app}"),
-            Self::NoteRows(group) => write!(f, "noting what releases changed in group {group}"),
+            Self::NoteRows => write!(f, "noting what releases changed"),
             Self::SetFloors => write!(f, "skipping the LSNs that reused names have had"),
             Self::TellOfFloors(group) => write!(f, "telling group {group} about reused names"),
             Self::Finalize => write!(f, "spreading the cluster's version"),
             Self::StopRollout(stop) => write!(f, "stopping the rollout of app {}", stop.app),
         }
     }
+}
+
+/// What a round has found for its jobs to work on.
+#[derive(Default)]
+struct Material {
+    shifts: BTreeMap<String, Vec<Shift>>,
+    /// The lowest and the highest id of each group's abandoned databases.
+    abandoned: BTreeMap<GroupId, [DbId; 2]>,
+    rows_changed: Vec<RowsChanged>,
 }
 
 /// Since when each of some things has been true without a break.
@@ -122,10 +134,32 @@ impl Control {
             } else {
                 tracing::info!("this node now drives the cluster");
                 self.0.driver.missed.lock().clear();
-                Driver::new(self.clone()).run().await;
+                if let Err(error) = self.drive_on_own_thread().await {
+                    tracing::warn!(%error, "the driver has no thread");
+                    tokio::time::sleep(STANDBY).await;
+                }
                 self.0.driver.troubles.lock().clear();
             }
         }
+    }
+
+    /// The driver and its jobs then wait for no client's task, and no client waits for a large plan.
+    async fn drive_on_own_thread(&self) -> std::io::Result<()> {
+        let (driver, (mut ending, ended)) = (Driver::new(self.clone()), oneshot::channel());
+        let drive = move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let outcome = runtime.map(|runtime| {
+                runtime.block_on(async {
+                    tokio::select! {
+                        () = driver.run() => {}
+                        () = ending.closed() => {}
+                    }
+                });
+            });
+            let _ = ending.send(outcome);
+        };
+        std::thread::Builder::new().name("driver".into()).spawn(drive)?;
+        ended.await.expect("the driver doesn't panic")
     }
 }
 
@@ -156,10 +190,10 @@ impl Driver {
         // Reaped before the catalog is read, so that no job starts again on a view from before it.
         self.reap().await;
         let control = self.control.clone();
-        let (mut layout, mut jobs) =
+        let (mut layout, (mut jobs, material)) =
             futures::try_join!(control.layout(), control.unfinished_jobs())?;
         jobs.extend(jobs_in(&layout));
-        self.start(&jobs, &layout, &BTreeMap::new());
+        self.start(&jobs, &layout, material);
 
         let (survey, profiles, listed, are_floors_due) = futures::join!(
             control.survey_all(&layout),
@@ -175,16 +209,16 @@ impl Driver {
         let unlisted = held.find(|id| **id > layout.last_group);
         let is_whole = unlisted.is_none()
             && survey.groups.get(&GroupId::CATALOG).is_some_and(|led| led.status.is_checked);
-        for change in self.plan(&layout, &survey).await {
-            if matches!(change, Change::Found(_)) && !is_whole {
-                let control = control.clone();
-                tokio::spawn(async move {
-                    tokio::time::sleep(STANDBY).await;
-                    control.0.driver.wake.notify_one();
-                });
-                continue;
-            }
-            control.apply(&change).await?;
+        let mut changes = self.plan(&layout, &survey, &profiles).await;
+        if changes.pop_if(|it| matches!(it, Change::Found(_)) && !is_whole).is_some() {
+            let control = control.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(STANDBY).await;
+                control.0.driver.wake.notify_one();
+            });
+        }
+        if !changes.is_empty() {
+            control.apply(&changes).await?;
             control.0.driver.wake.notify_one();
         }
         let mut late = self.repairs(&layout, &survey);
@@ -193,11 +227,13 @@ impl Driver {
         let versions = listed.map(|it| control.versions_seen(it, &layout, &survey, &profiles));
         late.extend(versions.is_ok_and(|it| !it.next_steps().is_empty()).then_some(Job::Finalize));
         late.extend(stops_due(&survey).map(Job::StopRollout));
+        let mut rows_changed = Vec::new();
         if is_whole {
-            late.extend(self.rows_to_note(&survey));
+            rows_changed = self.rows_to_note(&survey);
+            late.extend((!rows_changed.is_empty()).then_some(Job::NoteRows));
             late.extend(floor_jobs(are_floors_due, &layout, &survey));
         }
-        self.start(&late, &layout, &shifts);
+        self.start(&late, &layout, Material { shifts, rows_changed, ..Material::default() });
 
         jobs.append(&mut late);
         self.failed.retain(|job, _| jobs.contains(job));
@@ -212,7 +248,12 @@ impl Driver {
         Ok(())
     }
 
-    async fn plan(&mut self, layout: &Layout, survey: &Survey) -> Vec<Change> {
+    async fn plan(
+        &mut self,
+        layout: &Layout,
+        survey: &Survey,
+        profiles: &[Profile],
+    ) -> Vec<Change> {
         let config = self.control.net().config();
         // A node that its groups can reach is up, even if the driver can't.
         let vouched = survey.groups.values().flat_map(|led| &led.status.healthy);
@@ -232,9 +273,11 @@ impl Driver {
         let layout =
             &Layout { last_group: left.fold(layout.last_group, Ord::max), ..layout.clone() };
         let is_agreed = self.control.net().has_heard_all_settings();
+        let loops = profiles.iter().filter_map(|it| Some((it.node.id, usize::from(*it.loops?))));
+        let loops = &loops.collect();
         let (config, up, led, gone) = (&config, &up, &led, &gone);
         let plan = |distances: &Distances| {
-            Placement { layout, config, is_agreed, up, led, gone, distances }.changes()
+            Placement { layout, config, is_agreed, up, led, gone, distances, loops }.changes()
         };
         let changes = plan(&self.distances);
         if !changes.iter().any(|change| change.seats_abroad(layout)) {
@@ -269,14 +312,17 @@ impl Driver {
         wrongly_led.chain(waiting.map(|(node, _)| Job::TellOfDead(*node))).chain(stranded).collect()
     }
 
-    fn rows_to_note(&mut self, survey: &Survey) -> Vec<Job> {
-        let due = survey.groups.iter().filter_map(|(group, led)| {
-            let job = Some(Job::NoteRows(*group)).filter(|it| !self.running.contains_key(it))?;
+    fn rows_to_note(&mut self, survey: &Survey) -> Vec<RowsChanged> {
+        if self.running.contains_key(&Job::NoteRows) {
+            return Vec::new();
+        } else if self.failed.contains_key(&Job::NoteRows) {
+            self.noted_rows.clear();
+        }
+        let due = survey.groups.iter().filter(|(group, led)| {
             let rows = led.status.apps.iter().flat_map(|it| it.rows_changed.values()).sum();
-            let noted = self.noted_rows.insert(*group, rows).unwrap_or_default();
-            (noted != rows || self.failed.contains_key(&job)).then_some(job)
+            self.noted_rows.insert(**group, rows).unwrap_or_default() != rows
         });
-        due.collect()
+        due.flat_map(|(group, led)| rows_changed_in(*group, &led.status)).collect()
     }
 
     fn shifts(&mut self, layout: &Layout, survey: &Survey) -> BTreeMap<String, Vec<Shift>> {
@@ -293,24 +339,23 @@ impl Driver {
         shifts
     }
 
-    fn start(
-        &mut self,
-        jobs: &BTreeSet<Job>,
-        layout: &Layout,
-        shifts: &BTreeMap<String, Vec<Shift>>,
-    ) {
-        for job in jobs {
-            if self.running.contains_key(job) {
-                continue;
-            }
+    fn start(&mut self, jobs: &BTreeSet<Job>, layout: &Layout, material: Material) {
+        let due = Vec::from_iter(jobs.iter().filter(|job| !self.running.contains_key(job)));
+        if due.is_empty() {
+            return;
+        }
+        let shared = Arc::new((layout.clone(), material));
+        for job in due {
             let delay = self.failed.get(job).map_or(Duration::ZERO, |(_, delay)| *delay);
-            let shift = if let Job::Balance(region) = job { shifts.get(region) } else { None };
-            let (control, layout, shift) = (self.control.clone(), layout.clone(), shift.cloned());
-            let work = job.clone();
+            let (control, shared, work) = (self.control.clone(), shared.clone(), job.clone());
             let task = tokio::spawn(async move {
                 tokio::time::sleep(delay).await;
-                let outcome = run_job(&control, work, &layout, &shift.unwrap_or_default()).await;
-                control.0.driver.wake.notify_one();
+                // During a sweep there is always more to note, so the rounds would never pause.
+                let wakes = work != Job::NoteRows;
+                let outcome = run_job(&control, work, &shared.0, &shared.1).await;
+                if wakes {
+                    control.0.driver.wake.notify_one();
+                }
                 outcome
             });
             self.running.insert(job.clone(), AbortOnDropHandle::new(task));
@@ -371,19 +416,21 @@ fn floor_jobs(are_due: Option<bool>, layout: &Layout, survey: &Survey) -> Vec<Jo
     }
 }
 
-async fn run_job(control: &Control, job: Job, layout: &Layout, shifts: &[Shift]) -> Result<()> {
+async fn run_job(control: &Control, job: Job, layout: &Layout, material: &Material) -> Result<()> {
     match job {
         Job::Found(group) => control.found(&layout.groups[&group].route).await,
         Job::SetMembers(group, members) => control.set_members(group, members).await,
         Job::Empty(group) => control.empty(&layout.groups[&group].route).await,
         Job::FinishEvacuation(region) => control.finish_evacuation(&region, layout).await,
-        Job::Balance(_) => control.shift(shifts).await,
+        Job::Balance(region) => control.shift(&material.shifts[&region]).await,
         Job::TellOfDead(node) => control.tell_of_dead(node, layout).await,
-        Job::FinishDatabases(group) => control.finish_databases(group).await,
+        Job::FinishDatabases(group) => {
+            control.finish_databases(group, material.abandoned[&group]).await
+        }
         Job::FinishMoves { source, target } => control.finish_moves(source, target).await,
         Job::FreeStranded { source, target } => control.free_stranded(source, target).await,
         Job::Spread(app) => control.spread_to_all(&app).await,
-        Job::NoteRows(group) => control.note_rows_changed(group).await,
+        Job::NoteRows => control.note_rows(&material.rows_changed).await,
         Job::SetFloors => control.set_floors().await,
         Job::TellOfFloors(group) => control.tell_that_floors_are_set(group).await,
         Job::Finalize => control.finish_finalizing().await,
@@ -393,14 +440,14 @@ async fn run_job(control: &Control, job: Job, layout: &Layout, shifts: &[Shift])
 
 impl Control {
     /// Calls that began long enough ago that whoever took them has probably died.
-    async fn unfinished_jobs(&self) -> Result<BTreeSet<Job>> {
+    async fn unfinished_jobs(&self) -> Result<(BTreeSet<Job>, Material)> {
         let abandoned = self.now().minus(ABANDONED_AFTER);
         let [databases, moves, apps] = self
             .catalog()
             .read_all([
                 Sql::new(
-                    "SELECT DISTINCT home FROM databases INDEXED BY databases_unsettled
-                     WHERE state NOT IN ('live', 'deleted') AND since < ?",
+                    "SELECT home, min(id), max(id) FROM databases INDEXED BY databases_unsettled
+                     WHERE state NOT IN ('live', 'deleted') AND since < ? GROUP BY home",
                 )
                 .bind(abandoned),
                 Sql::new("SELECT DISTINCT source, target FROM moves WHERE since < ?")
@@ -408,13 +455,13 @@ impl Control {
                 Sql::new("SELECT name FROM apps WHERE everywhere < newest"),
             ])
             .await?;
-        let databases = databases.into_iter().map(|mut row| Job::FinishDatabases(row.get()));
+        let ranges = databases.into_iter().map(|mut row| (row.get(), [row.get(), row.get()]));
+        let material = Material { abandoned: ranges.collect(), ..Material::default() };
+        let databases = material.abandoned.keys().copied().map(Job::FinishDatabases);
         let moves = moves
             .into_iter()
             .map(|mut row| Job::FinishMoves { source: row.get(), target: row.get() });
-        Ok(databases
-            .chain(moves)
-            .chain(apps.into_iter().map(|mut r| Job::Spread(r.get())))
-            .collect())
+        let apps = apps.into_iter().map(|mut row| Job::Spread(row.get()));
+        Ok((databases.chain(moves).chain(apps).collect(), material))
     }
 }

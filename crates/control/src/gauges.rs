@@ -19,6 +19,7 @@ const PERIOD: Duration = Duration::from_secs(3);
 impl Control {
     pub(crate) async fn keep_own_gauges(self) {
         while self.net().my_config().role == Role::Edge {
+            self.note_effort();
             if let Ok(own) =
                 self.call_node(self.net().me(), &NodeCall::Status, Timeouts::STATUS).await
             {

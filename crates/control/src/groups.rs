@@ -35,10 +35,11 @@ impl Control {
         tables::prepare(self.router(), first_rows, self.founding_version()).await
     }
 
-    /// Writes down a change that placement has decided on, unless the catalog has moved on since.
-    pub(crate) async fn apply(&self, change: &Change) -> Result<()> {
-        tracing::info!(?change, "placing groups");
-        let sql = match change {
+    /// Writes down the changes that placement has decided on, each unless the catalog has moved on since.
+    pub(crate) async fn apply(&self, changes: &[Change]) -> Result<()> {
+        tracing::info!(?changes, "placing groups");
+        let sql = |change: &Change| {
+            match change {
             Change::Found(routes) => Sql::new(format!(
                 "INSERT OR IGNORE INTO groups (id, region, members, state)
                  SELECT new.value->>'group', regions.name, new.value->'members', 'founding'
@@ -61,8 +62,9 @@ impl Control {
             .bind(json(to))
             .bind(group)
             .bind(json(from)),
+        }
         };
-        self.catalog().write([sql]).await.map(drop)
+        self.catalog().write_all(changes.iter().map(sql).collect()).await.map(drop)
     }
 
     pub(crate) async fn found(&self, route: &GroupRoute) -> Result<()> {

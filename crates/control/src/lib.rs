@@ -15,6 +15,7 @@ mod distances;
 mod driver;
 mod dry_run;
 mod earlier;
+mod effort;
 mod erasure;
 mod evacuation;
 mod finalize;
@@ -89,7 +90,11 @@ pub struct Control(Arc<Shared>);
 
 struct Shared {
     router: Router,
+    loops: u16,
+    effort: effort::Effort,
     creates: Batcher<Wanted, create::Outcome>,
+    /// Takes the ids of databases that their homes have made.
+    made: Batcher<Vec<tidewater_model::DbId>, ()>,
     versions: quick_cache::sync::Cache<String, tidewater_schema::App>,
     driver: driver::Signals,
     read_lake: OnceLock<checkup::LakeReader>,
@@ -108,13 +113,17 @@ struct Shared {
 }
 
 impl Control {
-    pub fn start(router: Router) -> Self {
-        let (creates, batches) = batcher();
+    /// `loops` is how many this node has, if it is an edge.
+    pub fn start(router: Router, loops: u16) -> Self {
+        let ((creates, batches), (made, notes)) = (batcher(), batcher());
         let versions = quick_cache::sync::Cache::new(CACHED_APPS);
         let (driver, read_lake, readiness, crashes, catalog_mark) = Default::default();
         let control = Self(Arc::new(Shared {
             router,
+            loops,
+            effort: Default::default(),
             creates,
+            made,
             versions,
             driver,
             read_lake,
@@ -128,7 +137,7 @@ impl Control {
             spread_erasure: OnceLock::new(),
             erasure_looks: Default::default(),
         }));
-        control.serve_creates(batches);
+        control.serve_creates(batches, notes);
         control.serve_peers();
         tokio::spawn(control.clone().drive_when_leading());
         tokio::spawn(control.clone().keep_learning_nodes());

@@ -8,8 +8,9 @@ use crate::databases::{Described, Entry, State};
 use crate::{Control, Wanted};
 use std::time::Duration;
 use tidewater_catalog::{CATALOG_CLOCK, Home, Sql, Timeouts};
-use tidewater_model::home::{GroupCall, GroupReply, WholeCopy};
+use tidewater_model::home::{Fill, GroupCall, GroupReply, WholeCopy};
 use tidewater_model::sql::{SqlReply, SqlRequest};
+use tidewater_model::updates::Since;
 use tidewater_model::{AppId, Code, DbId, Position, Result, Timestamp, Version};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -141,6 +142,15 @@ impl Reservation {
         match self.control.router().call_home(&mut self.home, call, Timeouts::SQL).await? {
             (GroupReply::Sql(reply), _) => Ok(reply),
             _ => unreachable!("SQL is answered with SQL"),
+        }
+    }
+
+    /// Says how many pages the home has, or `None` once the copy is made of them. It is safe to repeat.
+    pub async fn fill(&mut self, fill: Since<4, Fill>) -> Result<Option<u32>> {
+        let (router, call) = (self.control.router(), GroupCall::Fill(fill));
+        match router.call_home(&mut self.home, call, Timeouts::SQL).await? {
+            (GroupReply::Filled(count), _) => Ok(Some(*count)),
+            _ => Ok(None),
         }
     }
 

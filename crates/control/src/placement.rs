@@ -1,6 +1,6 @@
 //! Decides which nodes should be in which groups. It does no I/O.
 //!
-//! Each edge leads two groups, with different second members, so two edges share its homes when it
+//! Each edge leads several groups, with different second members, so other edges share its homes when it
 //! fails. Members stay where they are unless there is a reason, and a group never shrinks: a lost
 //! member is kept until there is a spare.
 //! Once the cluster has had three hosts, no edge is seated beside another member on its host, since
@@ -17,6 +17,7 @@
 //! there already is replaced as soon as there is an edge inside, even if the group then ceases to span.
 
 mod catalog;
+mod founding;
 
 use crate::distances::Distances;
 use crate::layout::{GroupEntry, GroupState, Layout, MEMBERS, Node, NodeState};
@@ -60,10 +61,12 @@ pub struct Placement<'a> {
     /// Down for so long that they should be replaced.
     pub gone: &'a BTreeSet<NodeId>,
     pub distances: &'a Distances,
+    /// How many loops each edge has. It is empty before cluster version 4, and each edge then leads two groups.
+    pub loops: &'a BTreeMap<NodeId, usize>,
 }
 
 /// How many groups each node is in.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct GroupCounts(BTreeMap<NodeId, usize>);
 
 impl GroupCounts {
@@ -275,49 +278,6 @@ impl Placement<'_> {
         members
     }
 
-    /// A second is of use only if two other edges of the region could take over.
-    fn groups_per_edge(&self, region: &str, edges: usize) -> usize {
-        let spans = self.config.spanning_regions.iter().any(|it| it == region);
-        if spans || edges < MEMBERS { 1 } else { 2 }
-    }
-
-    /// Founds groups until each edge has its number, each led by the edge that leads fewest.
-    fn found_in(&self, region: &str, counts: &mut GroupCounts, founded: &mut Vec<GroupRoute>) {
-        let edges: Vec<_> = self.edges_in(region).filter(|id| !self.gone.contains(id)).collect();
-        let groups = self.layout.groups_in(region).filter(|g| g.state != GroupState::Closed);
-        let mut leads = GroupCounts::default();
-        leads.take(groups.clone().map(|group| &group.route.members[0]));
-        for _ in groups.count()..edges.len() * self.groups_per_edge(region, edges.len()) {
-            let first = (0..edges.len()).min_by_key(|index| leads.of(edges[*index]));
-            let mut ring = edges.clone();
-            ring.rotate_left(first.unwrap_or_default());
-            // An edge's groups have the same followers, so that they share their messages.
-            if leads.of(ring[0]) % 2 == 1 && ring.len() >= MEMBERS {
-                ring.swap(1, 2);
-            }
-            let mut route = GroupRoute {
-                group: GroupId(self.layout.last_group.0 + 1 + founded.len() as u32),
-                region: region.into(),
-                members: Vec::new(),
-            };
-            route.members = ring.into_iter().take(MEMBERS).collect();
-            let room = self.layout.room(self.layout.configs(&route.members));
-            if self.spans(&route) || room < route.members.len() {
-                route.members.truncate(1);
-            }
-            route.members = self.fill(&route, counts);
-            // Every first member must answer before a group can start, so wait for the latecomers.
-            let living = self.layout.active_edges().filter(|edge| !self.gone.contains(&edge.id));
-            let size = MEMBERS.min(self.layout.room(living));
-            if route.members.len() < size || !route.members.iter().all(|m| self.up.contains(m)) {
-                return;
-            }
-            leads.take(&route.members[..1]);
-            counts.take(&route.members);
-            founded.push(route);
-        }
-    }
-
     /// One step towards equal shares of leading, then of following, then of taking over from each
     /// leader, when nothing else is changing.
     fn even_out(&self, region: &str) -> Option<Change> {
@@ -329,7 +289,15 @@ impl Placement<'_> {
         if !calm || !edges.iter().all(|edge| self.up.contains(edge)) {
             return None;
         }
-        let routes = groups.map(|group| &group.route);
+        let routes = Vec::from_iter(groups.map(|group| &group.route));
+        let routes = routes.iter().copied();
+        let (mut follows, mut inherits) = (BTreeMap::new(), BTreeMap::new());
+        for GroupRoute { members, .. } in routes.clone() {
+            for (seat, follower) in members[1..].iter().enumerate() {
+                *follows.entry((members[0], *follower)).or_insert(0) += 1;
+                *inherits.entry((members[0], *follower)).or_insert(0) += i32::from(seat == 0);
+            }
+        }
         let (mut leads, mut counts) = (GroupCounts::default(), GroupCounts::default());
         leads.take(routes.clone().map(|route| &route.members[0]));
         counts.take(routes.clone().flat_map(|route| &route.members));
@@ -346,13 +314,18 @@ impl Placement<'_> {
             let followed = routes.clone().filter(move |route| {
                 route.members[1..].contains(&most) && !route.members.contains(&fewest)
             });
+            // A region that grows thus spreads each edge's groups, with no copy for that alone.
+            let mut followed = Vec::from_iter(followed);
+            followed.sort_by_key(|route| {
+                let of = |edge| follows.get(&(route.members[0], edge)).copied().unwrap_or(0);
+                of(fewest) - of(most)
+            });
             let swap = move |member: &NodeId| if *member == most { fewest } else { *member };
-            followed.map(move |route| (route, route.members.iter().map(swap).collect()))
+            followed.into_iter().map(move |route| (route, route.members.iter().map(swap).collect()))
         });
         let new_heirs = routes.clone().filter_map(|route| {
             let [leader, second, third] = route.members[..] else { return None };
-            let inherits =
-                |heir| routes.clone().filter(|it| it.members.starts_with(&[leader, heir])).count();
+            let inherits = |heir| inherits[&(leader, heir)];
             let is_uneven = !self.spans(route) && inherits(second) >= inherits(third) + 2;
             (is_uneven && edges.contains(&third)).then(|| (route, vec![leader, third, second]))
         });

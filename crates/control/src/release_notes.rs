@@ -6,8 +6,19 @@ use crate::counting::Reports;
 use crate::rollout::statuses;
 use std::collections::BTreeMap;
 use tidewater_catalog::{Sql, Timeouts, json};
+use tidewater_model::home::GroupStatus;
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, GroupId, Result, Version};
+
+/// How many rows an app's version has changed in a group.
+pub(crate) type RowsChanged = (AppId, Version, GroupId, u64);
+
+pub(crate) fn rows_changed_in(group: GroupId, status: &GroupStatus) -> Vec<RowsChanged> {
+    let counts = status.apps.iter().flat_map(|it| {
+        it.rows_changed.iter().map(move |(version, rows)| (it.app, *version, group, *rows))
+    });
+    counts.collect()
+}
 
 impl Control {
     /// The first name stays.
@@ -23,16 +34,19 @@ impl Control {
     }
 
     pub(crate) async fn note_rows_changed(&self, group: GroupId) -> Result<()> {
-        let apps = self.group_status(group, Timeouts::COMMIT).await?.status.apps;
-        let counts = Vec::from_iter(apps.iter().flat_map(|it| {
-            it.rows_changed.iter().map(|(version, rows)| (it.app, *version, *rows))
-        }));
+        let status = self.group_status(group, Timeouts::COMMIT).await?.status;
+        self.note_rows(&rows_changed_in(group, &status)).await
+    }
+
+    /// A count only rises, so one that comes late changes nothing.
+    pub(crate) async fn note_rows(&self, counts: &[RowsChanged]) -> Result<()> {
         if !counts.is_empty() {
             let note = Sql::new(
-                "REPLACE INTO upgraded_rows SELECT value ->> 0, value ->> 1, ?, value ->> 2
-                 FROM json_each(?)",
+                "INSERT INTO upgraded_rows SELECT value ->> 0, value ->> 1, value ->> 2, value ->> 3
+                 FROM json_each(?) WHERE true
+                 ON CONFLICT DO UPDATE SET changed = excluded.changed WHERE changed < excluded.changed",
             );
-            self.catalog().write([note.bind(group).bind(json(&counts))]).await?;
+            self.catalog().write([note.bind(json(&counts))]).await?;
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use tidewater_model::home::{AppStatus, GroupCall, GroupReply, GroupRoute};
 use tidewater_model::rollout::Halt;
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Code, DbId, Epoch, Result, Timestamp, Version};
-use tidewater_schema::FOR_OLDER_VERSIONS;
+use tidewater_schema::{FOR_OLDER_VERSIONS, SuspectTotal};
 use tidewater_threads::workers::{self, Priority};
 
 /// How long a retirement waits for a group that doesn't say whether it has a database that is stuck.
@@ -27,9 +27,11 @@ pub struct Overview {
     /// Unless the newest version was simply published for all databases.
     rollout: Option<Reach>,
     versions: Vec<VersionUse>,
-    /// The databases whose upgrade changes and tests no row, and so waits for their next request.
+    /// The databases whose upgrade changes and tests no row of theirs, and so waits for their next request.
     awaiting_a_request: u64,
     failed_upgrades: Vec<FailedUpgrade>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    suspect_totals: Vec<SuspectTotal>,
     /// Their databases aren't counted.
     groups_not_answering: Vec<String>,
     groups_behind: Vec<String>,
@@ -162,12 +164,22 @@ impl Control {
             None => 0,
         };
         let (app, counts) = (versions.clone(), databases.clone());
+        let mut spared = BTreeMap::<Version, u64>::new();
+        for status in statuses(&reports) {
+            for (version, _) in &status.databases_by_version {
+                *spared.entry(*version).or_default() += status.spared_at(*version);
+            }
+        }
         let awaiting_a_request = workers::run(Priority::Client, move || {
             let is_held = app.rollout().is_some_and(|it| it.holds_back());
-            let waits = |on: Version| !is_held && on < app.newest() && !app.reads_rows(on);
-            counts.iter().filter(|it| waits(*it.0)).map(|it| it.1).sum()
+            let waiting = |(&on, &count): (&Version, &u64)| match app.reads_rows(on) {
+                true => spared.get(&on).map_or(0, |it| count.min(*it)),
+                false => count,
+            };
+            counts.iter().filter(|it| !is_held && *it.0 < app.newest()).map(waiting).sum()
         });
-        let awaiting_a_request = awaiting_a_request.await;
+        let (awaiting_a_request, app) = (awaiting_a_request.await, versions.clone());
+        let suspect_totals = workers::run(Priority::Client, move || app.suspect_totals()).await?;
         let versions = versions.stored_from(Version(1)).map(|version| VersionUse {
             version: version.version,
             published_at: version.published_at.to_string(),
@@ -192,6 +204,7 @@ impl Control {
             versions: versions.collect(),
             awaiting_a_request,
             failed_upgrades: failed_upgrades(&reports).collect(),
+            suspect_totals: suspect_totals.into_iter().collect(),
             groups_not_answering: groups_where(&reports, Option::is_none),
             groups_behind: groups_where(&reports, |status| {
                 status.as_ref().is_some_and(|status| status.revision() < newest.revision())

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::{NodeConfig, Role};
-use tidewater_model::updates::{ClusterVersion, NodeVersion};
+use tidewater_model::updates::{ClusterVersion, NodeVersion, Since};
 use tidewater_model::{NodeId, Result, Timestamp};
 use tidewater_net::OwnFile;
 
@@ -28,6 +28,12 @@ pub(crate) struct Profile {
     pub version: NodeVersion,
     /// From a lake node that has read `head`.
     pub head_version: Option<ClusterVersion>,
+    /// How many loops an edge has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loops: Option<Since<4, u16>>,
+    /// How many cores an edge has kept busy in the last minute.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub busy_cores: Option<Since<4, f32>>,
 }
 
 impl Control {
@@ -38,6 +44,8 @@ impl Control {
             is_stopping: self.is_stopping() || self.0.readiness.leave_to_stop.is_claimed(),
             version: self.net().own_version(),
             head_version: self.head_version(),
+            loops: self.net().since(self.0.loops),
+            busy_cores: self.busy_cores().and_then(|cores| self.net().since(cores)),
         }
     }
 

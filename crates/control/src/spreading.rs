@@ -5,13 +5,14 @@
 
 use crate::Control;
 use crate::apps::Publication;
-use futures::future::join_all;
+use crate::survey::LeaderReport;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tidewater_catalog::Timeouts;
-use tidewater_model::home::GroupRoute;
+use tidewater_model::home::{GroupCall, GroupRoute};
 use tidewater_model::lineage::Rift;
 use tidewater_model::versions::StoredVersion;
-use tidewater_model::{Code, GroupId, Result, Version};
+use tidewater_model::{Code, Result, Version};
 use tidewater_schema::App;
 
 /// A version that the catalog has.
@@ -54,19 +55,29 @@ impl Release {
 impl Control {
     /// Names the groups that didn't take the newest of the `versions`.
     pub(crate) async fn spread(&self, versions: &App, groups: &[GroupRoute]) -> Vec<String> {
-        let give = async |route: &GroupRoute| {
-            let is_kept = self.give_newest(route, versions).await.is_ok()
-                && self.keeps_its_folders(route.group).await;
-            (!is_kept).then(|| format!("{} in {}", route.group, route.region))
+        groups.iter().for_each(|route| self.router().learn(route));
+        let routes = &BTreeMap::from_iter(groups.iter().map(|route| (route.group, route)));
+        let finish = |group, reply: Option<_>| async move {
+            let report = match reply {
+                Some(reply) => Ok(LeaderReport::from(reply)),
+                None => self.give_and_ask(routes[&group], versions).await,
+            };
+            // What a stopped old copy takes is gone once its newest folders are put back.
+            let is_kept =
+                report.is_ok_and(|it| !it.status.rift.is_some_and(Rift::is_of_an_old_copy));
+            (!is_kept).then_some(group)
         };
-        let gives: Vec<_> = groups.iter().map(&give).collect();
-        join_all(gives).await.into_iter().flatten().collect()
+        let publish = GroupCall::Publish(versions.for_group(versions.newest()));
+        let calls = (vec![publish, GroupCall::Status], Timeouts::COMMIT);
+        let ids = Vec::from_iter(routes.keys().copied());
+        let behind = self.router().call_groups(ids, calls, finish).await;
+        let behind = BTreeSet::from_iter(behind.into_iter().flatten());
+        behind.into_iter().map(|group| format!("{group} in {}", routes[&group].region)).collect()
     }
 
-    /// What a stopped old copy takes is gone once its newest folders are put back.
-    async fn keeps_its_folders(&self, group: GroupId) -> bool {
-        let report = self.group_status(group, Timeouts::COMMIT).await;
-        report.is_ok_and(|it| !it.status.rift.is_some_and(Rift::is_of_an_old_copy))
+    async fn give_and_ask(&self, route: &GroupRoute, versions: &App) -> Result<LeaderReport> {
+        self.give_newest(route, versions).await?;
+        self.group_status(route.group, Timeouts::COMMIT).await
     }
 
     /// The driver's job, which fails until no group is behind.

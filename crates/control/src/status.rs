@@ -196,6 +196,7 @@ impl Control {
         findings.check_moves(&stalled);
         findings.check_layout();
         findings.check_zones();
+        findings.check_headroom();
         findings.check_residency();
         findings.check_stopping();
         findings.check_settings();
@@ -765,6 +766,7 @@ impl Findings<'_> {
 
 mod clocks;
 mod disputes;
+mod headroom;
 mod leases;
 mod residency;
 mod stopping;

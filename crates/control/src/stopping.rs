@@ -194,8 +194,9 @@ impl Control {
         let edges = layout.active_edges().map(|it| it.id).filter(|id| !gone.contains(id));
         let stopping = self.which_are_stopping(edges.collect()).await;
         let up = &stopping.into_iter().filter_map(|(id, is_so)| (!is_so).then_some(id)).collect();
-        let distances = &Distances::default();
-        let placement = Placement { layout, config, is_agreed: true, up, led, gone, distances };
+        let (distances, loops) = (&Distances::default(), &BTreeMap::new());
+        let placement =
+            Placement { layout, config, is_agreed: true, up, led, gone, distances, loops };
         let changes = placement.changes();
         Ok(led.iter().any(|(id, voters)| {
             wanted_in(*id, layout, &changes)

@@ -1,4 +1,4 @@
-//! Asks nodes and groups how they are: one call to each, all at once.
+//! Asks nodes and groups how they are: all at once, with the groups of one leader in one call.
 
 use crate::Control;
 use crate::layout::Layout;
@@ -30,6 +30,15 @@ pub struct LeaderReport {
     pub status: GroupStatus,
 }
 
+impl From<(GroupReply, NodeId)> for LeaderReport {
+    fn from((reply, leader): (GroupReply, NodeId)) -> Self {
+        let GroupReply::Status(status) = reply else {
+            unreachable!("{reply:?} in reply to Status")
+        };
+        Self { leader, status: *status }
+    }
+}
+
 impl Control {
     pub(crate) async fn survey_all(&self, layout: &Layout) -> Survey {
         // A node that was let go may be switched off, and would hold up every round.
@@ -43,10 +52,16 @@ impl Control {
         let nodes = nodes.into_iter().map(|node| async move {
             Some((node, self.call_node(node, &NodeCall::Status, Timeouts::STATUS).await.ok()?))
         });
-        let groups = groups.into_iter().map(|group| async move {
-            Some((group, self.group_status(group, Timeouts::STATUS).await.ok()?))
-        });
-        let (nodes, groups) = join(join_all(nodes), join_all(groups)).await;
+        let finish = |group, reply| async move {
+            let report = match reply {
+                Some(reply) => LeaderReport::from(reply),
+                None => self.group_status(group, Timeouts::STATUS).await.ok()?,
+            };
+            Some((group, report))
+        };
+        let calls = (vec![GroupCall::Status], Timeouts::STATUS);
+        let groups = self.router().call_groups(groups, calls, finish);
+        let (nodes, groups) = join(join_all(nodes), groups).await;
         Survey {
             nodes: nodes.into_iter().flatten().collect(),
             groups: groups.into_iter().flatten().collect(),
@@ -59,10 +74,7 @@ impl Control {
         group: GroupId,
         timeouts: Timeouts,
     ) -> Result<LeaderReport> {
-        match self.router().call_group(group, GroupCall::Status, timeouts).await? {
-            (GroupReply::Status(status), leader) => Ok(LeaderReport { leader, status: *status }),
-            (other, _) => unreachable!("{other:?} in reply to Status"),
-        }
+        self.router().call_group(group, GroupCall::Status, timeouts).await.map(LeaderReport::from)
     }
 
     pub(crate) async fn call_node(

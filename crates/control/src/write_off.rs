@@ -57,12 +57,14 @@ impl Control {
                  `\"yes\": true` to delete them",
             ));
         }
-        for group in lost.iter().filter(|group| !fenced.contains(group)) {
-            if self.group_status(*group, Timeouts::STATUS).await.is_ok() {
-                return Err(Code::Conflict.error(format!(
-                    "group {group} still has a leader: wait until it has replaced its dead members"
-                )));
-            }
+        // Each of them takes the whole timeout not to answer, and a region has dozens.
+        let ask = async |id: GroupId| self.group_status(id, Timeouts::STATUS).await.map(|_| id);
+        let asks: Vec<_> =
+            lost.iter().copied().filter(|id| !fenced.contains(id)).map(ask).collect();
+        if let Some(group) = join_all(asks).await.into_iter().flatten().next() {
+            return Err(Code::Conflict.error(format!(
+                "group {group} still has a leader: wait until it has replaced its dead members"
+            )));
         }
         // An edge that knows who is dead takes no late step of a move from them.
         join_all(layout.active_edges().map(|edge| self.tell_of_dead(edge.id, &layout))).await;

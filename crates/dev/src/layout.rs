@@ -55,7 +55,7 @@ pub struct Options {
     /// Each edge's memory for pages [default: 1GiB]
     #[arg(long)]
     page_cache: Option<ByteSize>,
-    /// The most threads that may serve on each edge [default: every core]
+    /// The most threads that may serve on each edge [default: 2]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     edge_threads: Option<u16>,
     /// How long a member may stay down before a spare replaces it [default: 60]

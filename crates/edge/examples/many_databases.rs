@@ -31,7 +31,7 @@ impl Node {
     fn open(folder: &str) -> std::io::Result<Self> {
         let config = Config { lakes: vec![LAKE], ..Config::new(ME, "here", rand::random()) };
         let now = Now { steady: Duration::ZERO, wall: Timestamp::now() };
-        let mut core = Core::open(config, Arc::new(RealDisk::new(folder)?), now)?;
+        let mut core = Core::open(config, Arc::new(RealDisk::new(folder)?), now)?.remove(0);
         let route = GroupRoute { group: GROUP, region: "here".into(), members: vec![ME] };
         core.node_call(NodeCall::FoundGroup(route));
         Ok(Self { core, started: Instant::now(), skipped: Duration::ZERO })
@@ -45,6 +45,7 @@ impl Node {
             match output {
                 Output::Reply(_, it) => reply = Some(it),
                 Output::Job(job) => self.core.finish(job.run()),
+                Output::Log(writing) => assert!(writing.run().expect("it works").next.is_none()),
                 Output::Read(read) => self.core.finish_read(read.run()),
                 Output::Ship(id, _, shipment) => {
                     let watermarks = shipment.records.iter().map(|it| (it.db, it.lsn)).collect();

@@ -70,7 +70,7 @@ pub fn failed_version(database: &Database) -> Option<Version> {
     failure.filter(|_| !is_put_off(failure)).map(|(version, _)| *version)
 }
 
-fn count_down(counts: &mut BTreeMap<(AppId, Version), u64>, key: (AppId, Version)) {
+pub fn count_down(counts: &mut BTreeMap<(AppId, Version), u64>, key: (AppId, Version)) {
     match counts[&key] {
         1 => counts.remove(&key),
         count => counts.insert(key, count - 1),

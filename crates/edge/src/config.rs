@@ -1,5 +1,6 @@
 //! The sizes and times that an edge works to. A simulation shrinks them to reach rare paths.
 
+use crate::OverloadLimits;
 use std::time::Duration;
 use tidewater_model::{NodeId, limits};
 
@@ -8,6 +9,8 @@ pub struct Config {
     /// Its seed also seeds the edge's own randomness.
     pub raft: tidewater_replication::Config,
     pub region: String,
+    /// How many loops the node's groups are dealt to.
+    pub loops: usize,
     /// The lake nodes to ask who ingests what.
     pub lakes: Vec<NodeId>,
     /// The cap on records that the lake has not confirmed.
@@ -17,6 +20,7 @@ pub struct Config {
     /// How many calls begin in one burst. Raft's messages and the sockets are served between bursts, and
     /// a write needs about ten, so this sets how long a light database waits on a full edge.
     pub burst_calls: usize,
+    pub overload: OverloadLimits,
     /// Writes are refused while less than this is free, so that a checkpoint still fits.
     pub disk_reserve_bytes: u64,
     /// A checkpoint starts once this much has been applied since the last one.
@@ -31,6 +35,8 @@ pub struct Config {
     pub chunk_bytes: usize,
     /// An upgrade that changes more than this goes through scratch files, and rewrites its database.
     pub upgrade_bytes: usize,
+    /// After this long with no write, the sweep may spare a database.
+    pub dormant_after: Duration,
     /// The size of one message of a move or a copy, of one shipment, and of one spool file.
     pub parcel_bytes: usize,
     /// What the node's moves may always send. Its groups share that, and send more if it makes no queue.
@@ -53,11 +59,13 @@ impl Config {
         Self {
             raft: tidewater_replication::Config::new(me, seed),
             region: region.into(),
+            loops: 1,
             lakes: Vec::new(),
             buffer_bytes: 1 << 30,
             page_cache_bytes: 1 << 30,
             idempotency_key_life: limits::IDEMPOTENCY_KEY_LIFE,
             burst_calls: 48,
+            overload: OverloadLimits::default(),
             disk_reserve_bytes: 512 << 20,
             checkpoint_bytes: 256 << 20,
             most_unwritten_bytes: 448 << 20,
@@ -65,6 +73,7 @@ impl Config {
             held_log_bytes: 16 << 30,
             chunk_bytes: 256 << 10,
             upgrade_bytes: limits::TRANSACTION_BYTES,
+            dormant_after: Duration::from_hours(1),
             parcel_bytes: 1 << 20,
             move_bytes_per_second: 64 << 20,
             ship_every: Duration::from_millis(200),

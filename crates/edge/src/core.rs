@@ -1,12 +1,17 @@
-//! One edge node as a state machine: calls, messages, time and finished jobs in, [`Output`]s out.
+//! One of an edge's loops as a state machine: calls, messages, time and finished jobs in, [`Output`]s out.
 //!
 //! Feed it a burst of input, then call [`Core::take_outputs`]. All that a burst writes to one group
 //! shares an entry, and all that it reads shares a confirmation.
+//!
+//! A loop has its groups to itself, and never waits for another. What is the node's, they share: the log,
+//! what is known of peers, SQLite's connections, and the [sums](Tally) that limits are set on.
 
 use crate::buffer::Room;
-use crate::checkpoint::{self, Checkpointer};
-use crate::env::{CallId, Env, Finished, Job, JobKind, Output, PACE, ShipmentId};
+use crate::cache_share::CacheShare;
+use crate::checkpoint::{self, Checkpointer, Rounds};
+use crate::env::{CallId, Env, Finished, JobKind, Output, PACE, ShipmentId};
 use crate::group::Group;
+use crate::handover::Handovers;
 use crate::home::Home;
 use crate::leader::Call;
 use crate::pages::Eviction;
@@ -15,9 +20,9 @@ use crate::queue::Queue;
 use crate::reliability::Reliability;
 use crate::replica::{GroupKey, Replica};
 use crate::staged::Staged;
+use crate::tally::Tally;
 use crate::upgrade_memory::UpgradeMemory;
 use crate::{Config, PeerMessage};
-use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::BTreeMap;
 use std::{io, sync::Arc, time::Duration};
@@ -28,7 +33,7 @@ use tidewater_model::memory::MEMORY;
 use tidewater_model::shipping::Receipt;
 use tidewater_model::updates::Since;
 use tidewater_model::{DbId, GroupId, NodeId, Timestamp};
-use tidewater_replication::{Disk, Event, LogWriter, Now, Raft, Unfit};
+use tidewater_replication::{Deal, Disk, Event, FIRST_LOOP, Now, Post, Raft, Unfit};
 
 /// How often timeouts are checked and background work is started.
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
@@ -47,12 +52,20 @@ pub struct Core {
     pub(crate) groups: BTreeMap<GroupId, Group>,
     pub(crate) checkpointer: Checkpointer,
     pub(crate) eviction: Eviction,
+    pub(crate) handovers: Handovers,
     pub(crate) purging: Purging,
     pub(crate) queue: Queue,
-    /// Away while it writes.
-    log_writer: Option<LogWriter>,
+    /// As of the last tick.
+    is_log_short: bool,
     local: LocalGroups,
+    /// Only the first loop keeps it, and says in `failing_disk` what it has found.
     reliability: Reliability,
+    failing_disk: Tally,
+    /// What the chunks of large writes hold of the node's budget of memory, until the last has come.
+    staged_bytes: Tally,
+    /// For the node's metrics.
+    groups_led: Tally,
+    replicas: Tally,
     next_upkeep: Duration,
     next_sweep: Duration,
     /// `None` while the disk's free space is being measured.
@@ -62,69 +75,99 @@ pub struct Core {
 }
 
 impl Core {
-    /// Reads the node's checkpoints and log.
-    pub fn open(config: Config, disk: Arc<dyn Disk>, now: Now) -> io::Result<Self> {
+    /// Reads the node's checkpoints and log, and gives its loops in the order of their ids.
+    pub fn open(config: Config, disk: Arc<dyn Disk>, now: Now) -> io::Result<Vec<Self>> {
         crate::earlier::convert_all(&*disk, &config)?;
         let found = checkpoint::load_all(&*disk, config.raft.seed)?;
         let bases = found.sound.iter().map(|(replica, base)| (replica.id, base.clone())).collect();
-        let (mut raft, log_writer) = Raft::open(config.raft.clone(), disk.clone(), bases, now)?;
-        found.damaged.iter().for_each(|group| raft.reset(*group));
-        let purging = Purging::open(&*disk, raft.groups().is_empty())?;
+        let mut rafts = Raft::open((config.raft.clone(), config.loops), disk.clone(), bases, now)?;
+        let mut deal = rafts[FIRST_LOOP].deal();
+        found.damaged.iter().for_each(|group| rafts[deal.deal(*group, None)].reset(*group));
+        let is_empty = rafts.iter().all(|raft| raft.groups().is_empty());
         // The log may not have been purged of them before the edge stopped.
-        if raft.left().any(|(group, _)| group != GroupId::CATALOG) {
-            raft.condemn_log();
+        if rafts.iter().flat_map(Raft::left).any(|(group, _)| group != GroupId::CATALOG) {
+            rafts[FIRST_LOOP].condemn_log();
         }
-        let env = Env {
-            room: Room::new(&config, disk.free_bytes()?),
-            random: StdRng::seed_from_u64(config.raft.seed),
-            engine: Engine::for_homes(
-                config.idempotency_key_life,
-                (config.page_cache_bytes as usize / 4).max(LEAST_POOL_BYTES),
-            ),
-            ingesters: Vec::new(),
-            marks: BTreeMap::new(),
-            recent_marks: BTreeMap::new(),
-            leases: Default::default(),
-            boot_clock_ahead_by: Duration::ZERO,
-            clock: Default::default(),
-            may_be_on_old_folder: true,
-            slow_requests: 0,
-            sending_groups: 0,
-            callers: Default::default(),
-            applied_bytes: 0,
-            large_bytes: 0,
-            upgrade_memory: UpgradeMemory::new(&config),
-            wants_checkpoint: false,
-            wants_burst: false,
-            replicas_going_aside: 0,
-            on_their_way: Vec::new(),
-            last_set_aside: BTreeMap::new(),
-            outputs: Vec::new(),
-            serial: 0,
-            started_at: now.wall,
-            config,
-            now,
-            raft,
-            disk,
+        let purging = Purging::open(&*disk, config.loops, is_empty)?;
+        let (room, cache_share) =
+            (Room::new(&config, disk.free_bytes()?), CacheShare::new(&config));
+        let pool_bytes = (config.page_cache_bytes as usize / 4).max(LEAST_POOL_BYTES);
+        let engine = Engine::for_homes(config.idempotency_key_life, pool_bytes);
+        let (upgrade_memory, rounds) = (UpgradeMemory::new(&config), Rounds::new(config.loops));
+        let (local, mut seeds) = (LocalGroups::default(), StdRng::seed_from_u64(config.raft.seed));
+        let (tallies, queued_calls): ([Tally; 9], Tally) = Default::default();
+        let empty = |raft| {
+            let [doubting_folder, slow_requests, sending_groups, rest @ ..] = tallies.clone();
+            let [applied_bytes, large_bytes, staged_bytes, failing_disk, groups_led, replicas] =
+                rest;
+            let env = Env {
+                config: config.clone(),
+                disk: disk.clone(),
+                room: room.clone(),
+                cache_share: cache_share.clone(),
+                engine: engine.clone(),
+                upgrade_memory: upgrade_memory.clone(),
+                random: StdRng::from_rng(&mut seeds),
+                ingesters: Vec::new(),
+                marks: BTreeMap::new(),
+                recent_marks: BTreeMap::new(),
+                leases: Default::default(),
+                boot_clock_ahead_by: Duration::ZERO,
+                clock: Default::default(),
+                callers: Default::default(),
+                wants_checkpoint: false,
+                wants_burst: false,
+                replicas_going_aside: 0,
+                on_their_way: Vec::new(),
+                last_set_aside: BTreeMap::new(),
+                outputs: Vec::new(),
+                serial: 0,
+                started_at: now.wall,
+                doubting_folder,
+                slow_requests,
+                sending_groups,
+                applied_bytes,
+                large_bytes,
+                now,
+                raft,
+            };
+            Self {
+                groups: BTreeMap::new(),
+                checkpointer: Checkpointer::new(rounds.clone(), now.steady),
+                eviction: Eviction::default(),
+                handovers: Handovers::default(),
+                purging: purging.clone(),
+                queue: Queue::new(queued_calls.clone()),
+                is_log_short: false,
+                local: local.clone(),
+                reliability: Reliability::default(),
+                next_upkeep: now.steady,
+                next_sweep: now.steady + SWEEP_EVERY,
+                next_measure: Some(now.steady),
+                parted: Vec::new(),
+                staged_bytes,
+                failing_disk,
+                groups_led,
+                replicas,
+                env,
+            }
         };
-        let groups = found.sound.into_iter().map(|(replica, _)| (replica.id, Group::new(replica)));
-        let mut core = Self {
-            groups: groups.collect(),
-            checkpointer: Checkpointer::new(now.steady),
-            eviction: Eviction::default(),
-            purging,
-            queue: Queue::new(),
-            log_writer: Some(log_writer),
-            local: LocalGroups::default(),
-            reliability: Reliability::default(),
-            next_upkeep: now.steady,
-            next_sweep: now.steady + SWEEP_EVERY,
-            next_measure: Some(now.steady),
-            parted: Vec::new(),
-            env,
-        };
-        core.handle_events();
-        Ok(core)
+        let mut cores = Vec::from_iter(rafts.into_iter().map(empty));
+        for (replica, _) in found.sound {
+            cores[deal.loop_of(replica.id)].groups.insert(replica.id, Group::new(replica));
+        }
+        for core in &mut cores {
+            core.env.doubting_folder.set(1);
+            core.handle_events();
+            // No loop admits a write before all have counted what they hold.
+            core.count_buffered();
+        }
+        Ok(cores)
+    }
+
+    /// Says which of the node's loops has a group.
+    pub fn deal(&self) -> Deal {
+        self.env.raft.deal()
     }
 
     /// Replaces the seed of transaction ids and of SQL's `random()` with one that can't be guessed.
@@ -140,32 +183,6 @@ impl Core {
         self.env.config.lakes = lakes;
     }
 
-    /// The job that writes and syncs what the log has gathered, unless one is out.
-    fn take_sync(&mut self) -> Option<Job> {
-        if self.env.replicas_going_aside > 0 {
-            return None;
-        }
-        let job = self.env.raft.take_job()?;
-        let mut writer = self.log_writer.take().expect("the log has one job at a time");
-        let write = move |_: &dyn Disk| (writer.run(job), writer);
-        Some(self.env.job(JobKind::Log, write, |core, (done, writer)| {
-            core.log_writer = Some(writer);
-            match done {
-                Ok(done) => {
-                    let was_short = core.env.raft.is_log_short();
-                    core.env.raft.finish(done);
-                    if core.env.raft.is_log_short() && !was_short {
-                        core.env.room.disk_free = 0;
-                        core.groups
-                            .values_mut()
-                            .for_each(|it| it.report_shortage(&mut core.env, false));
-                    }
-                }
-                Err(error) => core.env.stop(error),
-            }
-        }))
-    }
-
     /// Sets the time. Call it before each burst of input.
     pub fn tick(&mut self, now: Now) {
         let now = self.env.clock.correct(now, self.env.boot_clock_ahead_by);
@@ -176,6 +193,11 @@ impl Core {
         for group in self.groups.values_mut().filter(|_| has_stalled) {
             group.home(&mut self.env).iter_mut().for_each(Home::note_stall);
         }
+        let was_short = std::mem::replace(&mut self.is_log_short, self.env.raft.is_log_short());
+        if self.is_log_short && !was_short {
+            self.env.room.disk_free = 0;
+            self.groups.values_mut().for_each(|it| it.report_shortage(&mut self.env, false));
+        }
     }
 
     /// The [`Now::steady`] by which `tick` and `take_outputs` must be called again.
@@ -184,7 +206,7 @@ impl Core {
         if self.env.wants_burst || !self.queue.is_empty() {
             return now;
         }
-        let is_throttled = self.groups.values().any(|group| group.is_throttled(now));
+        let is_throttled = self.groups.values().any(|it| it.is_stirred && it.is_throttled(now));
         let pace = if is_throttled { now + PACE } else { Duration::MAX };
         self.env.raft.deadline().min(self.next_upkeep).min(pace).min(self.env.clock.deadline())
     }
@@ -204,6 +226,7 @@ impl Core {
         }
     }
 
+    /// This loop's part of the node's answer. Every loop must be asked: see [`Survey`](crate::Survey).
     pub fn node_call(&mut self, call: NodeCall) -> NodeStatus {
         match call {
             NodeCall::Locate { names, groups } => return self.locate(names, groups),
@@ -266,14 +289,19 @@ impl Core {
         self.status()
     }
 
-    pub fn raft_message(&mut self, from: NodeId, message: Bytes) {
-        self.env.raft.receive(from, message);
+    pub fn raft_post(&mut self, post: Post) {
+        self.env.raft.receive(post);
         self.handle_events();
     }
 
     /// A hint that a peer's process is gone. A wrong one does no harm.
     pub fn peer_stopped(&mut self, node: NodeId) {
         self.env.raft.peer_stopped(node);
+    }
+
+    /// A hint that a peer is alive, and that its heartbeats wait behind other bytes.
+    pub fn peer_is_backlogged(&mut self, node: NodeId) {
+        self.env.raft.peer_is_backlogged(node);
     }
 
     pub fn peer_message(&mut self, from: NodeId, message: PeerMessage) {
@@ -303,16 +331,24 @@ impl Core {
 
     pub fn finish(&mut self, finished: Finished) {
         finished.0(self);
+        // It may have freed what any of them waits for.
+        self.stir_all();
         self.handle_events();
     }
 
     /// Hands over every group that this node leads, for a clean stop.
     pub fn abdicate(&mut self) {
         // What has begun on other threads is finished first.
-        for (id, _) in self.groups.iter().filter(|_| self.env.slow_requests > 0) {
+        for (id, _) in self.groups.iter().filter(|_| self.env.slow_requests.own() > 0) {
             self.env.raft.set_unfinished(*id, true);
         }
+        self.pace_handovers(true);
         self.env.raft.abdicate();
+    }
+
+    /// Whether this loop has the group, and has not heard that it is written off.
+    pub fn may_serve(&self, group: GroupId) -> bool {
+        self.groups.contains_key(&group) && !self.env.raft.is_written_off(group)
     }
 
     /// Whether some caller still depends on this node as a leader.
@@ -325,27 +361,54 @@ impl Core {
         self.env.release_held_replies();
         self.begin_queued_calls();
         if self.env.now.steady >= self.next_upkeep {
-            self.next_upkeep = self.env.now.steady + UPKEEP_EVERY;
+            self.next_upkeep = self.env.now.steady + self.env.raft.until_next(UPKEEP_EVERY);
+            self.stir_all();
             self.upkeep();
         }
         loop {
+            self.stir_with_raft();
             self.groups.values_mut().for_each(|group| group.propose(&mut self.env));
             for (to, message) in self.env.raft.take_messages() {
                 self.env.outputs.push(Output::Raft(to, message));
             }
             self.handle_events();
-            self.groups.values_mut().for_each(|group| group.release_confirmed(&mut self.env));
-            if !self.groups.values().any(Group::has_more_to_propose) {
+            stirred(&mut self.groups).for_each(|group| group.release_confirmed(&mut self.env));
+            if !stirred(&mut self.groups).any(|group| group.has_more_to_propose()) {
                 break;
             }
         }
-        let sync = self.take_sync();
-        self.env.outputs.extend(sync.map(Output::Job));
-        self.env.room.buffered = self.groups.values().map(Group::buffered_bytes).sum();
+        if self.env.replicas_going_aside == 0 {
+            self.env.outputs.extend(self.env.raft.take_writing().map(Output::Log));
+        }
+        self.count_buffered();
+        let cached = self.cache_bytes();
         self.shrink_caches();
+        self.env.cache_share.note_held(cached, self.cache_bytes());
         self.env.start_recalls();
-        self.groups.values_mut().for_each(|group| group.show(&self.env, &self.local));
+        for group in stirred(&mut self.groups) {
+            group.show(&self.env, &self.local);
+            group.is_stirred = group.is_throttled(self.env.now.steady);
+        }
         std::mem::take(&mut self.env.outputs)
+    }
+
+    fn stir_all(&mut self) {
+        self.groups.values_mut().for_each(|group| group.is_stirred = true);
+    }
+
+    /// A term changes only in a group that Raft names here, so every new term is shown before it is sent.
+    fn stir_with_raft(&mut self) {
+        for id in self.env.raft.stirred() {
+            self.groups.get_mut(id).into_iter().for_each(|group| group.is_stirred = true);
+        }
+    }
+
+    fn count_buffered(&mut self) {
+        self.env.room.buffered.set(self.groups.values().map(Group::buffered_bytes).sum());
+    }
+
+    fn cache_bytes(&self) -> u64 {
+        self.groups.values().map(Group::cache_bytes).sum()
     }
 
     /// The revocations that its groups have loaded or applied since the last call.
@@ -399,17 +462,20 @@ impl Core {
         let versions = self.groups.values().map(|group| group.replica.state.cluster_version);
         self.env.raft.learn_cluster_version(versions.max().unwrap_or_default());
         let leaders = self.groups.values().filter_map(Group::leader);
-        self.env.sending_groups = leaders.filter(|leader| leader.moves.is_sending()).count();
+        self.env.sending_groups.set(leaders.filter(|it| it.moves.is_sending()).count() as u64);
         let mut homes = self.groups.iter().filter(|(id, _)| **id != GroupId::CATALOG);
-        self.env.may_be_on_old_folder = homes.any(|(_, group)| group.may_be_old_copy(&self.env));
+        let doubts = homes.any(|(_, group)| group.may_be_old_copy(&self.env));
+        self.env.doubting_folder.set(doubts.into());
         self.groups.values_mut().for_each(|group| group.upkeep(&mut self.env));
+        self.tend_inheritances();
+        self.pace_handovers(self.env.raft.has_abdicated());
         self.tend_purge();
         self.tend_checkpoint();
         self.env.bound_held_log();
         if self.next_measure.take_if(|due| *due <= self.env.now.steady).is_some() {
             self.measure();
         }
-        if self.next_sweep <= self.env.now.steady {
+        if self.next_sweep <= self.env.now.steady && self.env.raft.loop_id() == FIRST_LOOP {
             self.next_sweep = self.env.now.steady + SWEEP_EVERY;
             let engine = self.env.engine.clone();
             self.env.spawn(JobKind::Any, move |_| engine.close_unused(), |_, ()| {});
@@ -422,19 +488,21 @@ impl Core {
         self.env.room.forget_old_reports(self.env.now.steady);
         // Only what the log holds counts here, as that drains whatever the leaders do.
         let staged = self.groups.values().flat_map(|group| group.replica.state.staged.values());
-        let held = self.env.large_bytes + staged.map(Staged::counted_bytes).sum::<usize>();
+        self.staged_bytes.set(staged.map(Staged::counted_bytes).sum::<usize>() as u64);
+        let held = (self.env.large_bytes.total() + self.staged_bytes.total()) as usize;
         let is_short_of_memory = held > MEMORY.limit_bytes() / 4 * 3;
         for group in self.groups.values_mut() {
             group.report_shortage(&mut self.env, is_short_of_memory);
             group.scrub_some(&mut self.env);
         }
-        let sum = |of: fn(&Group) -> u64| self.groups.values().map(of).sum::<u64>() as f64;
-        metrics::gauge!("tidewater_buffer_bytes").set(self.env.room.buffered as f64);
-        metrics::gauge!("tidewater_lease_seconds")
-            .set(self.lease_left().unwrap_or_else(|| self.own_lease_left()));
-        metrics::gauge!("tidewater_page_cache_bytes").set(sum(Group::cache_bytes));
-        metrics::gauge!("tidewater_groups_led").set(sum(|group| group.is_leading().into()));
-        metrics::gauge!("tidewater_replicas").set(sum(|g| g.replica.state.databases.len() as u64));
+        self.env.cache_share.review();
+        let sum = |of: fn(&Group) -> u64| self.groups.values().map(of).sum();
+        self.groups_led.set(sum(|group| group.is_leading().into()));
+        self.replicas.set(sum(|group| group.replica.state.databases.len() as u64));
+        metrics::gauge!("tidewater_buffer_bytes").set(self.env.room.buffered.total() as f64);
+        metrics::gauge!("tidewater_page_cache_bytes").set(self.env.cache_share.node_bytes() as f64);
+        metrics::gauge!("tidewater_groups_led").set(self.groups_led.total() as f64);
+        metrics::gauge!("tidewater_replicas").set(self.replicas.total() as f64);
         self.measure_disk();
     }
 
@@ -446,8 +514,11 @@ impl Core {
             }
             let free = free.unwrap_or(core.env.room.disk_free);
             core.env.room.disk_free = if core.env.raft.is_log_short() { 0 } else { free };
-            let (read_errors, now) = (core.env.disk.read_errors(), core.env.now.steady);
-            let is_failing = core.reliability.is_failing(read_errors, now);
+            if core.env.raft.loop_id() == FIRST_LOOP {
+                let (read_errors, now) = (core.env.disk.read_errors(), core.env.now.steady);
+                core.failing_disk.set(core.reliability.is_failing(read_errors, now).into());
+            }
+            let is_failing = core.failing_disk.total() > 0;
             // Reads may need an upgrade, which only a leader with room can log.
             let is_full = !core.env.room.has_disk_reserve();
             core.env.raft.set_avoids_leading(is_failing || is_full);
@@ -494,8 +565,8 @@ impl Core {
             groups: self.groups.keys().copied().collect(),
             leading: led.map(|(id, _)| *id).collect(),
             coming_back: self.groups.keys().filter_map(waiting).collect(),
-            disputes: self.groups.keys().filter_map(|id| self.env.raft.dispute(*id)).collect(),
-            buffer_bytes: self.env.room.buffered,
+            disputes: self.env.raft.disputes(),
+            buffer_bytes: self.env.room.buffered.total(),
             buffer_cap_bytes: self.env.config.buffer_bytes,
             disk_free_bytes: self.env.room.disk_free,
             has_hung_disk: self.env.raft.unfit() == Some(Unfit::HungDisk),
@@ -527,6 +598,10 @@ impl Core {
         let views = groups.into_iter().filter_map(view).collect();
         NodeStatus { found, views, ..NodeStatus::default() }
     }
+}
+
+fn stirred(groups: &mut BTreeMap<GroupId, Group>) -> impl Iterator<Item = &mut Group> {
+    groups.values_mut().filter(|group| group.is_stirred)
 }
 
 fn joined(groups: &mut BTreeMap<GroupId, Group>, id: GroupId) -> &mut Group {

@@ -1,11 +1,13 @@
-//! What all of a node's groups share, and the only way from them to the outside world.
+//! What all of a loop's groups share, and the only way from them to the outside world.
 
 use crate::buffer::Room;
+use crate::cache_share::CacheShare;
 use crate::callers::Callers;
 use crate::clock::Clock;
 use crate::core::Core;
 use crate::group::Group;
 use crate::replica::GroupKey;
+use crate::tally::Tally;
 use crate::upgrade_memory::UpgradeMemory;
 use crate::{Config, PeerMessage, Read};
 use bytes::Bytes;
@@ -16,7 +18,7 @@ use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::lease::Leases;
 use tidewater_model::shipping::Shipment;
 use tidewater_model::{GroupId, NodeId, Timestamp};
-use tidewater_replication::{Disk, LogId, Now, Raft};
+use tidewater_replication::{Disk, LogId, Now, Raft, Writing};
 
 /// How often throttled work goes on.
 pub(crate) const PACE: Duration = Duration::from_millis(3);
@@ -35,12 +37,14 @@ pub type Reply = Result<GroupReply, Refusal>;
 
 pub enum Output {
     Reply(CallId, Reply),
-    /// For the peer's [`Core::raft_message`].
+    /// For the peer to [sort](tidewater_replication::Deal::sort) among its loops' [`Core::raft_post`].
     Raft(NodeId, Bytes),
     /// For the peer's [`Core::peer_message`].
     Peer(NodeId, PeerMessage),
     /// For a lake node. Its outcome goes to [`Core::receipt`].
     Ship(ShipmentId, NodeId, Shipment),
+    /// The node's log has work, and nobody is writing it. Each loop that this wakes needs a burst.
+    Log(Writing),
     Job(Job),
     /// Its end goes to [`Core::finish_read`].
     Read(Read),
@@ -48,10 +52,9 @@ pub enum Output {
     Stop(io::Error),
 }
 
-/// Says where a job runs. Jobs of the first two kinds must run one at a time, in order.
+/// Says where a job runs. A node runs those of the first kind one at a time, and each loop's in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JobKind {
-    Log,
     Files,
     Any,
     /// SQL that has already run for longer than its share, and should yield to everything else.
@@ -88,6 +91,7 @@ pub(crate) struct Env {
     pub engine: Engine,
     pub disk: Arc<dyn Disk>,
     pub room: Room,
+    pub cache_share: CacheShare,
     /// Each shard's ingester, as the lake last told it.
     pub ingesters: Vec<NodeId>,
     /// The marks that groups had left with others, each with the time at which it arrived here.
@@ -101,24 +105,24 @@ pub(crate) struct Env {
     pub leases: Leases,
     /// How far the clock of `leases` is ahead of the steady one, which stands still during a suspension.
     pub boot_clock_ahead_by: Duration,
-    /// Whether some group of homes here is an old copy, or may turn out to be one.
-    pub may_be_on_old_folder: bool,
+    /// The loops in which some group of homes is an old copy, or may turn out to be one.
+    pub doubting_folder: Tally,
     /// Requests that are running on other threads.
-    pub slow_requests: usize,
+    pub slow_requests: Tally,
     /// How many of the node's groups had databases leaving at the last upkeep.
-    pub sending_groups: usize,
+    pub sending_groups: Tally,
     pub callers: Callers,
     /// Bytes of log that are applied, and stay in memory until a checkpoint has written them. What
     /// is held twice counts twice, unless it is in `large_bytes`.
-    pub applied_bytes: u64,
+    pub applied_bytes: Tally,
     /// What the large writes among that hold of the node's budget of memory.
-    pub large_bytes: usize,
+    pub large_bytes: Tally,
     pub upgrade_memory: UpgradeMemory,
     /// Whether something is waiting for a checkpoint.
     pub wants_checkpoint: bool,
     /// Whether calls may go on, for a reason that came after the last burst had ended.
     pub wants_burst: bool,
-    /// The shared log waits for these, as it has their last entries.
+    /// This loop tells the shared log nothing meanwhile, so that it keeps their last entries.
     pub replicas_going_aside: usize,
     pub outputs: Vec<Output>,
     pub serial: u64,
@@ -135,10 +139,11 @@ impl Env {
 
     /// On a full disk, it is no use to wait for them.
     pub fn are_checkpoints_behind(&self) -> bool {
-        self.applied_bytes > self.config.most_unwritten_bytes && self.room.left_on_disk() > 0
+        self.applied_bytes.total() > self.config.most_unwritten_bytes
+            && self.room.left_on_disk() > 0
     }
 
-    /// A number that this run of the node has not used before.
+    /// A number that this run of the loop has not used before.
     pub fn next_serial(&mut self) -> u64 {
         self.serial += 1;
         self.serial
@@ -167,21 +172,12 @@ impl Env {
         work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
         then: impl FnOnce(&mut Core, T) + Send + 'static,
     ) {
-        self.outputs.push(Output::Job(self.job(kind, work, then)));
-    }
-
-    pub fn job<T: Send + 'static>(
-        &self,
-        kind: JobKind,
-        work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
-        then: impl FnOnce(&mut Core, T) + Send + 'static,
-    ) -> Job {
         let disk = self.disk.clone();
         let work = Box::new(move || {
             let result = work(&*disk);
             Finished(Box::new(move |core| then(core, result)))
         });
-        Job { kind, work }
+        self.outputs.push(Output::Job(Job { kind, work }));
     }
 
     /// Frees something large off the core.

@@ -2,67 +2,138 @@
 //!
 //! Databases with calls waiting get one each in a round. One that sends less than that saves up a
 //! few rounds, and so goes ahead of all that wait. The core never idles while a call is here, so
-//! the order costs no throughput, and nothing has to detect an overload.
+//! the order costs no throughput.
 
-use crate::leader::LONGEST_WAIT;
 use rustc_hash::FxHashMap;
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 use tidewater_model::DbId;
 
 /// How many rounds a database can save up, so that a light one's bunch of calls doesn't wait.
 const SAVED_ROUNDS: u64 = 8;
-const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
-/// Its length is bounded by the requests that the edges admit, and by [`LONGEST_WAIT`].
+/// Whose turns a call takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Share {
+    Clients(DbId),
+    /// They follow a database in order, so a newer call is worth no more than an older one.
+    Listeners(DbId),
+}
+
+/// One share's calls, oldest first, each with the time at which it came.
+struct Line<T> {
+    calls: VecDeque<(Duration, T)>,
+    /// That of its next turn if it has one, and otherwise that of its last.
+    round: u64,
+    has_turn: bool,
+}
+
+/// A round, a number that orders the turns within it, and whose turn it is.
+type Turn = Reverse<(u64, u64, Share)>;
+
+/// Its length is bounded by the requests that the edges admit.
 pub struct FairQueue<T> {
-    /// By round, and then in order of arrival. Each has the time at which it came.
-    waiting: BTreeMap<(u64, u64), (Duration, T)>,
-    /// The round of each recent database's last call.
-    last_rounds: FxHashMap<DbId, u64>,
+    /// Those that take no turns, and go before all others.
+    first: VecDeque<T>,
+    lines: FxHashMap<Share, Line<T>>,
+    /// The next turn of each line that has calls, or had them until they were overdue.
+    turns: BinaryHeap<Turn>,
+    /// The turns that could not be taken in this burst.
+    put_off: Vec<Turn>,
     /// The latest round that has been served from.
     round: u64,
-    arrivals: u64,
-    swept: Duration,
+    turns_given: u64,
+    length: usize,
 }
 
 impl<T> FairQueue<T> {
     pub fn new() -> Self {
-        let (waiting, last_rounds, swept) = Default::default();
-        Self { waiting, last_rounds, round: SAVED_ROUNDS, arrivals: 0, swept }
+        let (first, lines, turns, put_off) = Default::default();
+        Self { first, lines, turns, put_off, round: SAVED_ROUNDS, turns_given: 0, length: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.length
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.length == 0
     }
 
-    /// A call that counts against no database goes first.
-    pub fn push(&mut self, db: Option<DbId>, call: T, now: Duration) {
-        let round = db.map_or(0, |db| {
-            let last = self.last_rounds.entry(db).or_default();
-            *last = (*last).max(self.round - SAVED_ROUNDS) + 1;
-            *last
-        });
-        self.arrivals += 1;
-        self.waiting.insert((round, self.arrivals), (now, call));
-    }
-
-    pub fn pop(&mut self) -> Option<T> {
-        let ((round, _), (_, call)) = self.waiting.pop_first()?;
-        self.round = self.round.max(round);
-        Some(call)
-    }
-
-    /// Now and then, forgets the databases that owe nothing, and returns the overdue calls.
-    pub fn sweep(&mut self, now: Duration) -> Vec<T> {
-        if now < self.swept + SWEEP_EVERY {
-            return Vec::new();
+    /// A call that is of no share goes first, and is never overdue.
+    pub fn push(&mut self, share: Option<Share>, call: T, now: Duration) {
+        self.length += 1;
+        let Some(share) = share else { return self.first.push_back(call) };
+        let new = || Line { calls: VecDeque::new(), round: 0, has_turn: false };
+        let line = self.lines.entry(share).or_insert_with(new);
+        line.calls.push_back((now, call));
+        if !std::mem::replace(&mut line.has_turn, true) {
+            line.round = line.round.max(self.round - SAVED_ROUNDS) + 1;
+            self.turns_given += 1;
+            self.turns.push(Reverse((line.round, self.turns_given, share)));
         }
-        self.swept = now;
-        let is_busy = !self.is_empty();
-        self.last_rounds.retain(|_, last| is_busy && *last > self.round - SAVED_ROUNDS);
-        let overdue = self.waiting.extract_if(.., |_, (came, _)| now >= *came + LONGEST_WAIT);
-        overdue.map(|(_, (_, call))| call).collect()
+    }
+
+    /// A line whose call may not begin keeps its turn, and is passed over until [`Self::end_burst`].
+    pub fn pop(&mut self, newest_first: bool, mut may_begin: impl FnMut(&T) -> bool) -> Option<T> {
+        let call = self.first.pop_front().or_else(|| self.take_turn(newest_first, &mut may_begin));
+        call.inspect(|_| self.length -= 1)
+    }
+
+    fn take_turn(
+        &mut self,
+        newest_first: bool,
+        may_begin: &mut impl FnMut(&T) -> bool,
+    ) -> Option<T> {
+        loop {
+            let turn @ Reverse((round, _, share)) = self.turns.pop()?;
+            let line = self.lines.get_mut(&share).expect("a line that has a turn is kept");
+            if line.calls.front().is_some_and(|(_, call)| !may_begin(call)) {
+                self.put_off.push(turn);
+                continue;
+            }
+            let call = match share {
+                Share::Clients(_) if newest_first => line.calls.pop_back(),
+                _ => line.calls.pop_front(),
+            };
+            if line.calls.is_empty() {
+                (line.calls, line.has_turn) = (VecDeque::new(), false);
+            } else {
+                // One that was passed over for long has not saved up any more than the others.
+                line.round = round.max(self.round - SAVED_ROUNDS) + 1;
+                self.turns_given += 1;
+                self.turns.push(Reverse((line.round, self.turns_given, share)));
+            }
+            if let Some((_, call)) = call {
+                self.round = self.round.max(round);
+                return Some(call);
+            }
+        }
+    }
+
+    pub fn end_burst(&mut self) {
+        self.turns.extend(self.put_off.drain(..));
+    }
+
+    /// Gives up the calls that are overdue, by their shares and the times at which they came.
+    pub fn take_overdue(&mut self, is_overdue: impl Fn(Share, Duration) -> bool) -> Vec<T> {
+        let mut overdue = Vec::new();
+        for Reverse((.., share)) in &self.turns {
+            let calls = &mut self.lines.get_mut(share).expect("it has a turn").calls;
+            let count = calls.partition_point(|(came, _)| is_overdue(*share, *came));
+            overdue.extend(calls.drain(..count).map(|(_, call)| call));
+        }
+        self.length -= overdue.len();
+        overdue
+    }
+
+    /// Forgets the databases that owe nothing. None does while no call waits.
+    pub fn forget_idle(&mut self) {
+        if self.is_empty() {
+            *self = Self::new();
+        }
+        self.lines.retain(|_, line| line.has_turn || line.round > self.round - SAVED_ROUNDS);
     }
 }
 
@@ -70,12 +141,16 @@ impl<T> FairQueue<T> {
 mod tests {
     use super::*;
 
+    fn clients(db: u64) -> Option<Share> {
+        Some(Share::Clients(DbId(db)))
+    }
+
     fn push_all(queue: &mut FairQueue<u64>, databases: impl IntoIterator<Item = u64>) {
-        databases.into_iter().for_each(|db| queue.push(Some(DbId(db)), db, Duration::ZERO));
+        databases.into_iter().for_each(|db| queue.push(clients(db), db, Duration::ZERO));
     }
 
     fn pop_some(queue: &mut FairQueue<u64>, count: usize) -> Vec<u64> {
-        std::iter::from_fn(|| queue.pop()).take(count).collect()
+        std::iter::from_fn(|| queue.pop(false, |_| true)).take(count).collect()
     }
 
     #[test]
@@ -89,23 +164,48 @@ mod tests {
     }
 
     #[test]
-    fn a_database_keeps_its_order_and_its_debt_through_a_sweep() {
+    fn a_database_keeps_its_order_and_its_debt_when_idle_ones_are_forgotten() {
         let mut queue = FairQueue::new();
         for call in 0..40 {
-            queue.push(Some(DbId(1)), call, Duration::ZERO);
-            assert!(queue.sweep(Duration::from_millis(200 * call)).is_empty());
+            queue.push(clients(1), call, Duration::from_millis(200 * call));
+            queue.forget_idle();
         }
-        assert_eq!(pop_some(&mut queue, 50), Vec::from_iter(0..40));
+        assert_eq!(pop_some(&mut queue, 39), Vec::from_iter(0..39));
+        queue.forget_idle();
+        queue.push(clients(2), 100, Duration::from_secs(8));
+        assert_eq!(pop_some(&mut queue, 5), [100, 39]);
+    }
+
+    #[test]
+    fn only_clients_calls_are_ever_served_newest_first() {
+        let mut queue = FairQueue::new();
+        for (share, first) in [(clients(1), 10), (Some(Share::Listeners(DbId(1))), 20), (None, 0)] {
+            (first..first + 2).for_each(|call| queue.push(share, call, Duration::ZERO));
+        }
+        let order = Vec::from_iter(std::iter::from_fn(|| queue.pop(true, |_| true)));
+        assert_eq!(order, [0, 1, 11, 20, 10, 21]);
+    }
+
+    #[test]
+    fn a_line_that_is_passed_over_goes_first_in_the_next_burst() {
+        let mut queue = FairQueue::new();
+        push_all(&mut queue, [1, 1, 2, 2, 2]);
+        assert_eq!([(); 2].map(|()| queue.pop(false, |call| *call != 1)), [Some(2); 2]);
+        queue.end_burst();
+        assert_eq!(pop_some(&mut queue, 5), [1, 1, 2]);
     }
 
     #[test]
     fn overdue_calls_are_given_back_and_an_idle_queue_keeps_nothing() {
         let mut queue = FairQueue::new();
         push_all(&mut queue, [1, 2]);
-        queue.push(Some(DbId(3)), 3, LONGEST_WAIT);
-        assert_eq!(queue.sweep(LONGEST_WAIT), [1, 2]);
-        assert_eq!(pop_some(&mut queue, 5), [3]);
-        assert!(queue.sweep(2 * LONGEST_WAIT).is_empty());
-        assert!(queue.last_rounds.is_empty());
+        queue.push(None, 0, Duration::ZERO);
+        queue.push(clients(2), 3, Duration::from_secs(1));
+        let mut overdue = queue.take_overdue(|_, came| came.is_zero());
+        overdue.sort_unstable();
+        assert_eq!((overdue, queue.len()), (vec![1, 2], 2));
+        assert_eq!(pop_some(&mut queue, 5), [0, 3]);
+        queue.forget_idle();
+        assert!(queue.lines.is_empty() && queue.turns.is_empty());
     }
 }

@@ -4,6 +4,7 @@ use crate::audit::Audit;
 use crate::copy::Copies;
 use crate::env::Env;
 use crate::home::{Home, Leader, Orphans};
+use crate::inheritance::Inheritance;
 use crate::pages::{Hints, Step};
 use crate::peer::{Body, PeerMessage};
 use crate::repair::Repairs;
@@ -13,6 +14,7 @@ use crate::testimony::Inquiry;
 use bytes::Bytes;
 use std::time::Duration;
 use tidewater_model::home::{LocalGroups, LocalView};
+use tidewater_model::planted::planted;
 use tidewater_model::{NodeId, Term};
 use tidewater_replication::LogId;
 
@@ -28,11 +30,14 @@ pub struct Group {
     pub scrub: Scrub,
     pub audit: Option<Audit>,
     pub inquiry: Inquiry,
+    pub inheritance: Inheritance,
+    pub hints: Hints,
     /// The region given when this node founded the group, if it did since it started.
     pub founded_in: Option<String>,
+    /// Whether the end of the burst must look at it. Most bursts touch few of a loop's groups.
+    pub is_stirred: bool,
     leader: Option<Box<Leader>>,
     orphans: Orphans,
-    hints: Hints,
     /// What the router was last told.
     shown: Option<LocalView>,
     /// Whether the leader was last told that this node's checkpoints are behind.
@@ -51,7 +56,9 @@ impl Group {
             scrub,
             audit: None,
             inquiry: Inquiry::default(),
+            inheritance: Inheritance::default(),
             founded_in: None,
+            is_stirred: true,
             leader: None,
             orphans,
             hints: Hints::default(),
@@ -67,6 +74,10 @@ impl Group {
 
     pub fn leader(&self) -> Option<&Leader> {
         self.leader.as_deref()
+    }
+
+    pub fn leader_mut(&mut self) -> Option<&mut Leader> {
+        self.leader.as_deref_mut()
     }
 
     pub fn is_leading(&self) -> bool {
@@ -90,7 +101,8 @@ impl Group {
     }
 
     pub fn home<'a>(&'a mut self, env: &'a mut Env) -> Option<Home<'a>> {
-        let Self { replica, repairs, leader, .. } = self;
+        let Self { replica, repairs, leader, is_stirred, .. } = self;
+        *is_stirred = true;
         Some(Home { env, replica, repairs, leader: leader.as_mut()? })
     }
 
@@ -132,10 +144,10 @@ impl Group {
         if was_halted && !self.replica.state.lineage.is_halted() && self.is_leading() {
             env.raft.vouch(self.replica.id);
         }
-        env.applied_bytes +=
-            data.len() as u64 + std::mem::take(&mut self.replica.buffer.new_schema_bytes);
-        env.applied_bytes += std::mem::take(&mut self.replica.new_copied_bytes);
-        env.large_bytes += std::mem::take(&mut self.replica.new_large_bytes);
+        let schemas = std::mem::take(&mut self.replica.buffer.new_schema_bytes);
+        let copied = std::mem::take(&mut self.replica.new_copied_bytes);
+        env.applied_bytes.add(data.len() as u64 + schemas + copied);
+        env.large_bytes.add(std::mem::take(&mut self.replica.new_large_bytes) as u64);
         self.give_up_orphans_if_stopped(env);
         self.orphans.committed(env, self.replica.id, id);
         match self.home(env) {
@@ -159,6 +171,7 @@ impl Group {
         tracing::info!(group = %self.replica.id, %term, "leading");
         let leader = self.leader.insert(Box::new(Leader::new(term, &self.replica, env)));
         leader.warming.wanted = self.hints.take();
+        leader.cache.inherited = self.inheritance.begin_term(env.now.steady).collect();
         let region = self.founded_in.clone().unwrap_or_else(|| env.config.region.clone());
         self.home(env).expect("it has just begun to lead").begin(region);
     }
@@ -178,7 +191,7 @@ impl Group {
         self.step_down(env);
         self.orphans.give_up(env);
         env.discard(std::mem::replace(&mut self.replica, replica));
-        (self.repairs, self.scrub) = Default::default();
+        (self.repairs, self.scrub, self.inheritance) = Default::default();
         self.tell_raft_of_rift(env);
     }
 
@@ -196,6 +209,8 @@ impl Group {
             Body::ShortOfMemory => env.room.report_memory(id, env.now.steady),
             Body::Behind(is_behind) => env.room.report_behind(id, from, is_behind, env.now.steady),
             Body::Hints(hints) => self.hints.add(hints),
+            Body::Prepare(hints) => self.prepare_to_lead(env, from, hints),
+            Body::Prepared(_) => self.inheritance.prepared = Some(from),
             Body::Copy(chunk) => self.receive_chunk(env, from, chunk),
             Body::Copied { copy, chunk, wanted } => {
                 self.chunk_received(env, from, copy, chunk, &wanted)
@@ -220,7 +235,9 @@ impl Group {
     }
 
     pub fn propose(&mut self, env: &mut Env) {
-        if let Some(mut home) = self.home(env) {
+        if !self.is_stirred {
+            self.leader.iter_mut().for_each(|leader| leader.log.follow_clock(env));
+        } else if let Some(mut home) = self.home(env) {
             home.propose();
         }
     }
@@ -287,9 +304,11 @@ impl Group {
     pub fn show(&mut self, env: &Env, local: &LocalGroups) {
         let id = self.replica.id;
         let view = env.raft.witness(id).map(|term| LocalView { term, leader: env.raft.leader(id) });
-        if view != self.shown {
-            self.shown = view;
-            local.set(id, view);
+        let before = std::mem::replace(&mut self.shown, view);
+        match before.zip(view).filter(|_| planted("send-an-unshown-term")) {
+            Some((old, new)) if old.term != new.term => local.set(id, before),
+            None if view != before => local.set(id, view),
+            _ => {}
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Homes: an edge node serves its groups' databases, moves them, and ships their records.
 //!
-//! [`Core`] is the whole node as a state machine. It owns no thread, socket or clock, so a seeded
-//! simulation runs the same code as [`start`], which feeds it from the network.
+//! A node's groups are dealt to its loops, and a [`Core`] is one loop as a state machine. It owns no thread,
+//! socket or clock, so a seeded simulation runs the same code as [`start`], which feeds it from the network.
 //!
 //! ```text
 //! call ─▶ home: run SQL ─▶ entry ─▶ Raft ─▶ replica: apply ─┬─▶ pages ─▶ checkpoint ─▶ files
@@ -13,6 +13,7 @@
 
 mod audit;
 mod buffer;
+mod cache_share;
 mod callers;
 mod census;
 mod checked;
@@ -31,7 +32,9 @@ mod fitness;
 #[cfg(test)]
 mod golden;
 mod group;
+mod handover;
 mod home;
+mod inheritance;
 mod leader;
 mod leaders;
 mod lease;
@@ -40,6 +43,7 @@ mod lineage;
 mod mended;
 mod moves;
 mod new_failures;
+mod overload;
 mod packs;
 mod pages;
 mod peer;
@@ -58,6 +62,8 @@ mod sealed;
 mod shell;
 mod staged;
 mod state;
+mod survey;
+mod tally;
 mod testimony;
 mod tracked;
 mod upgrade_memory;
@@ -67,6 +73,9 @@ mod versions;
 pub use crate::core::Core;
 pub use config::Config;
 pub use env::{CallId, Finished, Job, JobKind, Output, Reply, ShipmentId};
+pub use fitness::Health;
+pub use overload::OverloadLimits;
 pub use peer::PeerMessage;
 pub use read::{FinishedRead, Read};
 pub use shell::{Edge, start};
+pub use survey::Survey;

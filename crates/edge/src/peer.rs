@@ -4,6 +4,7 @@
 use crate::{Core, audit, copy, moves, repair};
 use serde::{Deserialize, Serialize};
 use tidewater_model::GroupId;
+use tidewater_model::updates::Since;
 use tidewater_replication::LogId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +45,9 @@ pub(crate) enum Body {
     Behind(bool),
     /// From a leader: pages that its successor should fetch.
     Hints(Vec<crate::pages::Hint>),
+    /// From a leader that is about to hand over: pages to fetch now, the most wanted first.
+    Prepare(Since<4, Vec<crate::pages::Hint>>),
+    Prepared(Since<4, ()>),
 }
 
 impl PeerMessage {
@@ -58,6 +62,7 @@ impl PeerMessage {
             Body::Copied { .. } | Body::Installing(_) | Body::Headroom(_) | Body::Behind(_) => {
                 false
             }
+            Body::Prepare(_) | Body::Prepared(_) => false,
             Body::Offer(offer) => !offer.is_urgent(),
             Body::Copy(_) | Body::Repair { .. } | Body::Hints(_) => true,
         }
@@ -78,6 +83,10 @@ impl PeerMessage {
         matches!(self.body, Body::Offer(_) | Body::Answer { .. })
     }
 
+    pub fn group(&self) -> GroupId {
+        self.group
+    }
+
     /// A name for what it is, for a simulation to count.
     pub fn kind(&self) -> &'static str {
         match &self.body {
@@ -89,7 +98,7 @@ impl PeerMessage {
             Body::Copy(_) | Body::Copied { .. } | Body::Installing(_) => "copy",
             Body::Repair { .. } => "repair",
             Body::Audit(_) => "audit",
-            Body::Hints(_) => "hints",
+            Body::Hints(_) | Body::Prepare(_) | Body::Prepared(_) => "hints",
         }
     }
 }

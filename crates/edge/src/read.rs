@@ -3,18 +3,27 @@
 use crate::home::ReadId;
 use bytes::Bytes;
 use std::{io, sync::Arc};
+use tidewater_model::GroupId;
 use tidewater_replication::File;
 
 /// A read that some requests wait for. Reads may end in any order.
 pub struct Read {
     pub(crate) id: ReadId,
     pub(crate) file: Arc<dyn File>,
+    /// Whether it had better go past the kernel's cache.
+    pub(crate) is_direct: bool,
 }
 
 /// What a [`Read`] hands back to [`Core::finish_read`](crate::Core::finish_read).
 pub struct FinishedRead {
     pub(crate) id: ReadId,
     pub(crate) bytes: io::Result<Bytes>,
+}
+
+impl FinishedRead {
+    pub(crate) fn group(&self) -> GroupId {
+        self.id.group()
+    }
 }
 
 impl Read {

@@ -8,7 +8,7 @@ use crate::entry::Effect;
 use crate::moves::Stamp;
 use crate::pages::{PageChange, WholePages};
 use crate::replica::Replica;
-use crate::state::Arriving;
+use crate::state::{Arriving, Hidden};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -86,12 +86,16 @@ impl Replica {
             let rows = rows as usize + changes.iter().count();
             self.state.upgraded_rows.add(database.identity.app, effect.version, rows);
         }
+        // A copy's loader swaps beside the group's large upgrade, whose parts these are.
+        let has_own_parts = database.identity.hidden != Hidden::FromAll;
         self.buffer.push(Record {
             cause: database.cause(effect.cause),
             own_schema: effect.own_schema.clone(),
             changes,
             ..database.append(db, self.state.time, event)
         });
-        self.drop_parts();
+        if has_own_parts {
+            self.drop_parts();
+        }
     }
 }

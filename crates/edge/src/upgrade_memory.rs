@@ -20,6 +20,8 @@ const GROWTH: u64 = 3;
 /// It goes back when it is dropped.
 pub type Share = OwnedSemaphorePermit;
 
+/// Clones share it.
+#[derive(Clone)]
 pub struct UpgradeMemory {
     most_bytes: usize,
     small: Arc<Semaphore>,

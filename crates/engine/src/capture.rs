@@ -4,7 +4,7 @@
 
 use crate::shape::Shape;
 use crate::sqlite::RowChange;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use tidewater_model::changes::{Change, Changes, Key, Op, Row, UsedKey};
 use tidewater_model::planted::planted;
 use tidewater_model::schema::{Generated, Schema};
@@ -70,8 +70,9 @@ pub struct Mark {
 
 impl Default for Mark {
     fn default() -> Self {
-        static EMPTY: LazyLock<Arc<Shape>> = LazyLock::new(Arc::default);
-        Self::at_start(EMPTY.clone())
+        // Each call counts on it, so threads that shared one would slow each other.
+        thread_local!(static EMPTY: Arc<Shape> = Arc::default());
+        Self::at_start(EMPTY.with(Arc::clone))
     }
 }
 

@@ -7,11 +7,13 @@ use crate::meter::Stop;
 use crate::pragmas::Settings;
 use crate::runner::IndexUse;
 use crate::shape::{Own, Shape};
-use crate::sqlite::{File, Handle, Prepared};
+use crate::sqlite::{File, Handle, Prepared, prefetch};
+use crate::statistics::{Digest, Name};
 use crate::syntax::Kind;
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use tidewater_model::limits;
 use tidewater_model::sql::Columns;
@@ -60,7 +62,6 @@ pub struct Connection {
     pub missed_ddl: bool,
     /// How often its statements have been dropped for a change of schema.
     pub reloads: u64,
-    pub last_thread: Option<std::thread::ThreadId>,
     /// As [`Connection::fit`] left it.
     fitted: LoadedSchema,
     fixed_bytes: usize,
@@ -132,14 +133,16 @@ impl Connection {
             has_old_cookie: false,
             missed_ddl: false,
             reloads: 0,
-            last_thread: None,
             fitted: LoadedSchema::default(),
             fixed_bytes,
         }
     }
 
     pub fn bytes(&self) -> usize {
-        self.fixed_bytes + self.statements.young_bytes + self.statements.old_bytes
+        self.fixed_bytes
+            + self.statements.young_bytes
+            + self.statements.old_bytes
+            + self.statements.asked_bytes
     }
 
     /// Loads the schema again if it has changed, and makes it that of the client's version.
@@ -205,10 +208,16 @@ pub fn open_handle(host: &Host<'_>) -> rusqlite::Result<Handle> {
 }
 
 pub struct Statement {
+    /// As its client wrote it, once it has been kept.
+    pub text: Box<str>,
+    /// The [statistics](crate::statistics) that it was planned by.
+    pub basis: Option<Digest>,
     pub prepared: Prepared,
     pub kind: Kind,
     pub writes: bool,
     pub inserts: bool,
+    /// Whether it is a query that may [run ahead](crate::ahead) of a missing page.
+    pub may_run_ahead: bool,
     pub reads_remnants: bool,
     pub index_use: IndexUse,
     pub parameters: Vec<Option<String>>,
@@ -218,35 +227,68 @@ pub struct Statement {
     pub usual_reply_bytes: usize,
 }
 
+/// The hash of a statement's text. Of two that share one, only the later is kept.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct TextHash(u64);
+
+impl TextHash {
+    pub fn of(sql: &str) -> Self {
+        Self(FxBuildHasher.hash_one(sql))
+    }
+
+    fn with(self, basis: Option<Digest>) -> Self {
+        Self(self.0 ^ basis.map_or(0, |it| u128::from_le_bytes(it) as u64))
+    }
+}
+
 /// When the young generation fills, the old one goes: those that were not used meanwhile.
 #[derive(Default)]
 pub struct Statements {
-    young: FxHashMap<Box<str>, Statement>,
-    old: FxHashMap<Box<str>, Statement>,
+    young: FxHashMap<TextHash, Box<Statement>>,
+    old: FxHashMap<TextHash, Box<Statement>>,
     young_bytes: usize,
     old_bytes: usize,
+    /// What the planner has asked about for each text, where there were statistics.
+    asked: FxHashMap<TextHash, Box<[Name]>>,
+    asked_bytes: usize,
 }
 
 impl Statements {
-    pub fn take(&mut self, sql: &str) -> Option<(Box<str>, Statement)> {
-        let young = self.young.remove_entry(sql).inspect(|it| self.young_bytes -= it.1.bytes);
-        young.or_else(|| self.old.remove_entry(sql).inspect(|it| self.old_bytes -= it.1.bytes))
+    pub fn asked_for(&self, hash: TextHash) -> Option<&[Name]> {
+        self.asked.get(&hash).map(|it| &**it)
     }
 
-    /// `None` for a statement that is not worth keeping.
-    pub fn key(sql: &str, statement: &Statement) -> Option<Box<str>> {
-        let repeats =
-            !matches!(statement.kind, Kind::Ddl | Kind::Explain | Kind::Vacuum | Kind::Upkeep);
-        (repeats && sql.len() <= CACHED_SQL_BYTES).then(|| sql.into())
+    pub fn note_asked(&mut self, hash: TextHash, names: Box<[Name]>) {
+        if self.asked_bytes > CACHED_BYTES / 8 {
+            (self.asked, self.asked_bytes) = Default::default();
+        }
+        self.asked_bytes += size_of_val(&*names) + 2 * size_of::<(TextHash, Box<[Name]>)>();
+        self.asked.insert(hash, names);
+    }
+
+    pub fn take(
+        &mut self,
+        hash: TextHash,
+        sql: &str,
+        basis: Option<Digest>,
+    ) -> Option<Box<Statement>> {
+        let hash = hash.with(basis);
+        let (statement, bytes) = match self.young.remove(&hash) {
+            Some(young) => (young, &mut self.young_bytes),
+            None => (self.old.remove(&hash)?, &mut self.old_bytes),
+        };
+        prefetch(&raw const *statement, size_of::<Statement>());
+        statement.prepared.prefetch();
+        prefetch(statement.text.as_ptr(), statement.text.len());
+        statement.prepared.prefetch_program();
+        *bytes -= statement.bytes;
+        (*statement.text == *sql && statement.basis == basis).then_some(statement)
     }
 
     /// Of some that read or write rows, the young first.
     pub fn texts(&self) -> Vec<Box<str>> {
-        let all = self.young.iter().chain(&self.old);
-        all.filter(|it| it.1.kind == Kind::Rows)
-            .take(CACHED_STATEMENTS / 2)
-            .map(|it| it.0.clone())
-            .collect()
+        let all = self.young.values().chain(self.old.values()).filter(|it| it.kind == Kind::Rows);
+        all.take(CACHED_STATEMENTS / 2).map(|it| it.text.clone()).collect()
     }
 
     fn retain(&mut self, keep: impl Fn(&Statement) -> bool) {
@@ -258,12 +300,22 @@ impl Statements {
         }
     }
 
-    pub fn put(&mut self, sql: Box<str>, statement: Statement) {
+    /// Drops a statement that is not worth keeping.
+    pub fn put(&mut self, hash: TextHash, sql: &str, mut statement: Box<Statement>) {
+        if statement.text.is_empty() {
+            let is_rare =
+                matches!(statement.kind, Kind::Ddl | Kind::Explain | Kind::Vacuum | Kind::Reindex);
+            if is_rare || sql.len() > CACHED_SQL_BYTES {
+                return;
+            }
+            statement.text = sql.into();
+        }
         if self.young.len() >= CACHED_STATEMENTS || self.young_bytes >= CACHED_BYTES {
             self.old = std::mem::take(&mut self.young);
             self.old_bytes = std::mem::take(&mut self.young_bytes);
         }
         self.young_bytes += statement.bytes;
-        self.young.insert(sql, statement);
+        self.young_bytes -=
+            self.young.insert(hash.with(statement.basis), statement).map_or(0, |it| it.bytes);
     }
 }

@@ -3,6 +3,7 @@
 use crate::{App, Client, Pages};
 use std::cell::Cell;
 use std::sync::Arc;
+use tidewater_formats::cluster::{ClusterVersion, Spoken};
 use tidewater_model::{DbId, Error, Position, Timestamp};
 
 /// All that a call may depend on, beside its request.
@@ -15,6 +16,8 @@ pub struct Context<'a> {
     pub db: DbId,
     /// Serve the database at the version that it has, though the app has a later one.
     pub failed_upgrade: bool,
+    /// The one that the database's group has logged.
+    pub cluster_version: ClusterVersion,
     /// What SQL's clock reads.
     pub now: Timestamp,
     /// Seeds `random()` and the id of a new transaction. Use a fresh, unguessable one each time.
@@ -41,6 +44,7 @@ impl<'a> Context<'a> {
             app,
             db: DbId(0),
             failed_upgrade: false,
+            cluster_version: Spoken::BUILT.newest,
             now: Timestamp(0),
             seed: 0,
             next: Position::default(),

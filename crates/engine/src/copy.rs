@@ -13,6 +13,12 @@ use tidewater_model::changes::UsedKey;
 use tidewater_model::{Epoch, Result, Timestamp, schema::Schema};
 use tidewater_schema::OwnSchema;
 
+/// The page that makes a copy of a SQLite file's pages, when it comes before them. `like` is that of a copy at
+/// the same version. The result must be [edited](Engine::edit_copy) or [adopted](Engine::adopt_copy) before use.
+pub fn page_before_file(like: &Page, pages: u32) -> Result<Page> {
+    Ok(crate::header::Header::decode(like)?.with_main_file(pages).encode())
+}
+
 impl Engine {
     /// Runs `work` in one transaction with no guard, triggers or foreign keys. Nothing is captured,
     /// so this is never for a database that has a log.
@@ -59,6 +65,7 @@ impl Engine {
             let mut draft = host.draft.borrow_mut();
             (draft.header.is_examined, draft.header.has_no_orphans) = (false, false);
             draft.header.has_checked_entries &= !is_inherited;
+            draft.header.searches_checked_at = Default::default();
             draft.header.fingerprint = fingerprint;
             draft.commit();
             Ok(draft.delta()?)

@@ -20,9 +20,8 @@ const TIDEWATER: &str = concat!(env!("CARGO_PKG_VERSION"), ": ");
 static KNOWN: OnceLock<Vec<String>> = OnceLock::new();
 
 #[derive(Clone, Copy)]
-pub enum Work {
-    /// With the hash of its text.
-    Statement(DbId, u64),
+pub enum Work<'a> {
+    Statement(DbId, &'a str),
     LoadingSchema(DbId),
     Upgrade(DbId, Version),
 }
@@ -39,13 +38,7 @@ pub fn remember_crashes(folder: &Path) -> io::Result<&'static [String]> {
     Ok(KNOWN.get_or_init(|| known.collect()))
 }
 
-impl Work {
-    pub fn statement(db: DbId, sql: &str) -> Self {
-        let mut hasher = rustc_hash::FxHasher::default();
-        hasher.write(sql.as_bytes());
-        Self::Statement(db, hasher.finish())
-    }
-
+impl Work<'_> {
     /// Runs `work`, unless it has crashed this node before.
     pub fn run<T>(self, work: impl FnOnce() -> T) -> Result<T, Error> {
         let known = KNOWN.get().filter(|known| !known.is_empty());
@@ -69,10 +62,14 @@ pub fn plant_in(sql: &str) {
     }
 }
 
-impl fmt::Display for Work {
+impl fmt::Display for Work<'_> {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Statement(db, hash) => write!(out, "statement {hash:016x} on database {db}"),
+            Self::Statement(db, sql) => {
+                let mut hasher = rustc_hash::FxHasher::default();
+                hasher.write(sql.as_bytes());
+                write!(out, "statement {:016x} on database {db}", hasher.finish())
+            }
             Self::LoadingSchema(db) => write!(out, "loading the schema of database {db}"),
             Self::Upgrade(db, to) => write!(out, "the upgrade of database {db} to version {to}"),
         }

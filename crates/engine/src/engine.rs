@@ -12,6 +12,7 @@ use crate::pool::Pool;
 use crate::runner::Progress;
 use crate::shortcut::Releases;
 use crate::side::Side;
+use crate::statistics::KnownStatistics;
 use crate::warm_up::WarmedSchemas;
 use crate::{Delta, Rewrite, Trail, request};
 use std::sync::Arc;
@@ -31,7 +32,9 @@ pub(crate) struct Shared {
     pub pool: Pool,
     pub side: Side,
     pub own_tables: KnownOwnTables,
+    pub statistics: KnownStatistics,
     pub releases: Releases,
+    pub roots: crate::emptiness::KnownRoots,
     pub warmed: WarmedSchemas,
 }
 
@@ -146,7 +149,7 @@ impl Engine {
     /// its own, which otherwise stay until the pool is full.
     pub fn close_unused(&self) {
         self.0.pool.close_unused();
-        self.0.releases.clear();
+        self.0.releases.forget_some();
     }
 
     /// Runs a request whose session has no open transaction.

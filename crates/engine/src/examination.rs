@@ -28,7 +28,7 @@ impl Engine {
         failure: Option<(Version, String)>,
     ) -> Upgraded {
         let (inputs, mut spills, mut job) =
-            (allowance.inputs(&context), allowance.is_large, Job::Examine { repairs: true });
+            (allowance.inputs(&context), allowance.is_large, Job::CheckSearches);
         loop {
             let (pages, writes) = (&mut *context.pages, context.writes.clone());
             let context = Context { pages, writes, ..context };
@@ -36,6 +36,10 @@ impl Engine {
             let cause = match self.attempt(context, job, (allowance, &inputs), scratch) {
                 Ok(Attempt::Done(commit)) => return Upgraded::Done { commit, failure },
                 Ok(Attempt::Rewritten(rewrite)) => return Upgraded::Rewritten { rewrite, failure },
+                Ok(Attempt::Checked { is_stale }) => {
+                    job = Job::Examine { repairs: true, is_stale };
+                    continue;
+                }
                 Err(Stop::OverBudget) => return Upgraded::OverBudget,
                 Err(stop) => return Upgraded::Refused(stop.into_error()),
                 Ok(Attempt::Exceeded(_)) if allowance.scratch.is_none() => {
@@ -49,12 +53,15 @@ impl Engine {
                 Ok(Attempt::Failed(failure)) => failure.cause,
                 Ok(Attempt::Overdue(time)) => format!("it ran for over {time:?}"),
             };
-            if job == (Job::Examine { repairs: false }) {
-                return Upgraded::Refused(tidewater_model::Code::Unavailable.error(cause));
-            }
-            // The database has been served as it is until now, and must go on.
+            job = match job {
+                Job::Examine { repairs: false, .. } => {
+                    return Upgraded::Refused(tidewater_model::Code::Unavailable.error(cause));
+                }
+                // The database has been served as it is until now, and must go on.
+                Job::Examine { is_stale, .. } => Job::Examine { repairs: false, is_stale },
+                _ => Job::Examine { repairs: true, is_stale: true },
+            };
             tracing::error!(%db, cause, "what an earlier version of Tidewater did can't be repaired");
-            job = Job::Examine { repairs: false };
         }
     }
 }

@@ -5,6 +5,7 @@
 
 use crate::pragmas::{self, Handling};
 use crate::remnants::Remnants;
+use crate::stale_entries::SuspectUses;
 use crate::syntax::Kind;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use std::cell::{Cell, RefCell};
@@ -30,6 +31,7 @@ pub struct Guard {
     saw_marks_changed: Cell<bool>,
     /// The FTS3 and FTS4 tables that were read.
     indexes_read: RefCell<BTreeSet<String>>,
+    suspect_uses: RefCell<SuspectUses>,
     /// What SQLite has asked about, while that is wanted.
     touches: RefCell<Option<Vec<Touch>>>,
     pages_are_rebuilt: bool,
@@ -85,6 +87,11 @@ impl Guard {
         if self.saw_match.take() { read } else { BTreeSet::new() }
     }
 
+    /// Those since the last call.
+    pub fn take_suspect_uses(&self) -> SuspectUses {
+        self.suspect_uses.take()
+    }
+
     pub fn authorize(
         &self,
         context: AuthContext<'_>,
@@ -95,6 +102,7 @@ impl Guard {
             touches.extend(Touch::of(&context));
         }
         let Some(kind) = self.watched.get() else { return Authorization::Allow };
+        lens.inspect(|lens| self.suspect_uses.borrow_mut().note(&context, lens));
         if let AuthAction::Read { table_name, column_name } = context.action {
             self.saw_remnants.update(|saw| saw || remnants.are_in(table_name, column_name));
             if remnants.has_segments(table_name) {

@@ -28,7 +28,7 @@ pub struct Header {
     main_pages: u32,
     side_pages: u32,
     /// For each extent, how many pages of the main file come before it.
-    extents: Vec<u32>,
+    extents: Places,
     /// The rest are for the [examination](crate::examination). Earlier versions of Tidewater left
     /// zeros here.
     pub is_examined: bool,
@@ -39,12 +39,30 @@ pub struct Header {
     pub has_checked_entries: bool,
     kept_pages: u32,
     /// For each extent, how many pages of the other files come before it.
-    kept_extents: Vec<u32>,
+    kept_extents: Places,
     /// When the last of the side file's keys expires, once that is known.
     pub side_keys_until: Option<Timestamp>,
     pub kept_roots: Roots,
     /// It was found to have no children that 0.3.1 or earlier left behind in a dropped table or column.
     pub has_no_orphans: bool,
+    /// The version that it had when it was last checked for [stale entries](crate::stale_entries).
+    /// 0.4.1 reads past these three, and may zero them.
+    pub searches_checked_at: Version,
+    pub has_stale_entries: bool,
+    pub is_search_check_final: bool,
+    /// The digest of its [statistics](crate::statistics), if it has any. 0.4.1 may zero this too.
+    pub statistics: Option<crate::statistics::Digest>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(transparent)]
+struct Places(Vec<u32>);
+
+impl PartialEq for Places {
+    /// Most are empty, and on some CPUs `memcmp` takes 100 ns to find nothing at an address that isn't mapped.
+    fn eq(&self, other: &Self) -> bool {
+        self.0.len() == other.0.len() && self.0.iter().zip(&other.0).all(|(a, b)| a == b)
+    }
 }
 
 impl Header {
@@ -73,6 +91,24 @@ impl Header {
         page
     }
 
+    /// For the same database with only a main file, of so many pages.
+    pub fn with_main_file(&self, main_pages: u32) -> Self {
+        let (has_own_schema, side_pages, extents, side_keys_until) = Default::default();
+        let (kept_pages, kept_extents, kept_roots) = Default::default();
+        Self {
+            main_pages,
+            has_own_schema,
+            side_pages,
+            extents,
+            side_keys_until,
+            kept_pages,
+            kept_extents,
+            kept_roots,
+            statistics: None,
+            ..self.clone()
+        }
+    }
+
     pub fn pages_in(&self, file: File) -> u32 {
         match file {
             File::Main => self.main_pages,
@@ -88,18 +124,18 @@ impl Header {
             File::Kept => self.kept_pages = pages,
         }
         while self.side().room() < self.side_pages {
-            self.extents.push(self.side().among(self.main_pages));
+            self.extents.0.push(self.side().among(self.main_pages));
         }
         while self.kept().room() < self.kept_pages {
             let slack = self.kept().next_extent() / SLACK;
-            self.kept_extents.push(self.kept().among(self.sqlite_pages()) + slack);
+            self.kept_extents.0.push(self.kept().among(self.sqlite_pages()) + slack);
         }
     }
 
     /// How many pages the database has in all.
     pub fn page_count(&self) -> u32 {
         let (kept, others) = (self.kept(), self.sqlite_pages());
-        let room = match self.kept_extents.split_last() {
+        let room = match self.kept_extents.0.split_last() {
             Some((before, earlier)) if others <= *before => {
                 let start = Extents { before: earlier, ..kept }.room();
                 let filled = self.kept_pages.saturating_sub(start).saturating_mul(FILL);
@@ -124,11 +160,11 @@ impl Header {
     }
 
     fn side(&self) -> Extents<'_> {
-        Extents { before: &self.extents, rooms: &SIDE_ROOMS }
+        Extents { before: &self.extents.0, rooms: &SIDE_ROOMS }
     }
 
     fn kept(&self) -> Extents<'_> {
-        Extents { before: &self.kept_extents, rooms: &KEPT_ROOMS }
+        Extents { before: &self.kept_extents.0, rooms: &KEPT_ROOMS }
     }
 }
 
@@ -213,7 +249,7 @@ mod tests {
         header.resize(File::Main, pages);
         header.resize(File::Side, 2 * pages);
         header.resize(File::Kept, crate::kept::MOST_PAGES);
-        header.side_keys_until = Some(Timestamp(i64::MAX));
+        (header.side_keys_until, header.statistics) = (Some(Timestamp(i64::MAX)), Some([255; 16]));
         assert_eq!(Header::decode(&header.encode()), Ok(header));
     }
 

@@ -1,5 +1,7 @@
 //! One call's database, as SQLite's callbacks see it: each goes to the part that answers it.
 
+use crate::ahead::{self, Ahead};
+use crate::btree;
 use crate::capture::Capture;
 use crate::draft::Draft;
 use crate::guard::Guard;
@@ -9,7 +11,7 @@ use crate::meter::{BYTES_TO_A_STEP, Meter, PAGE_STEPS, Stop};
 use crate::rewrite::Overflow;
 use crate::scratch::ScratchFile;
 use crate::sqlite::{self, File, RowChange};
-use crate::{Context, PAGE_BYTES, Page};
+use crate::{Context, PAGE_BYTES, Page, PageFault};
 use rusqlite::hooks::{AuthContext, Authorization};
 use std::cell::{Cell, OnceCell, RefCell};
 use std::io;
@@ -21,6 +23,7 @@ pub struct Host<'a> {
     pub capture: RefCell<Capture>,
     pub guard: Guard,
     pub meter: Meter,
+    pub ahead: Ahead,
     /// How much the call may change, and how large it may make the database.
     pub most_change_bytes: Cell<usize>,
     pub most_database_bytes: Cell<u64>,
@@ -28,6 +31,7 @@ pub struct Host<'a> {
     pub db: DbId,
     /// Where a commit will go.
     pub next: Position,
+    pub cluster_version: tidewater_model::updates::ClusterVersion,
     now: Timestamp,
     seed: u128,
     random: RefCell<Option<blake3::OutputReader>>,
@@ -61,11 +65,13 @@ impl<'a> Host<'a> {
             capture: RefCell::default(),
             guard,
             meter: Meter::new(context.budget, context.client.cloned()),
+            ahead: Ahead::default(),
             most_change_bytes: limits::TRANSACTION_BYTES.into(),
             most_database_bytes: limits::DATABASE_BYTES.into(),
             overflow: OnceCell::new(),
             db: context.db,
             next: context.next,
+            cluster_version: context.cluster_version,
             now: context.now,
             seed: context.seed,
             random: RefCell::default(),
@@ -110,7 +116,18 @@ impl sqlite::Host for Host<'_> {
     fn read_page(&self, file: File, number: u32, page: &mut Page) -> Result<(), Halt> {
         self.meter.spend(PAGE_STEPS)?;
         let read = self.draft.borrow_mut().read(file, number, page);
-        read.map_err(|fault| self.meter.stop(fault.into()))
+        let again = |number, page: &mut _| self.draft.borrow_mut().read(file, number, page).is_ok();
+        match (read, file) {
+            (Ok(()), File::Main) => self.ahead.note_read(number, page),
+            (Ok(()), _) => {}
+            (Err(PageFault::WouldBlock), File::Main)
+                if self.ahead.stand_in(number, page, again).is_some() =>
+            {
+                self.meter.make_void(ahead::STEPS)
+            }
+            (Err(fault), _) => return Err(self.meter.stop(fault.into())),
+        }
+        Ok(())
     }
 
     fn write_page(&self, file: File, number: u32, page: &Page) -> Result<(), Halt> {
@@ -122,7 +139,11 @@ impl sqlite::Host for Host<'_> {
             let advice = "delete rows, or split it";
             return Err(self.meter.exceed(format!("the database would pass {gib} GiB: {advice}")));
         }
-        let written = self.draft.borrow_mut().write(file, number, page);
+        let mut page = *page;
+        if file == File::Main {
+            btree::clear_gap(number, self.page_count(file), &mut page);
+        }
+        let written = self.draft.borrow_mut().write(file, number, &page);
         written.map_err(|error| self.scratch_failed(error))?;
         // Reading a changing row's old values can make SQLite spill its cache. The size is then
         // checked once that row is captured.

@@ -4,7 +4,9 @@
 //! [`Pages`], and hands back a [`Commit`] for the caller to log and apply. Dropping a commit is
 //! therefore a perfect rollback. The same pages, request, time and seed give the same bytes.
 
+mod ahead;
 mod arguments;
+mod btree;
 mod capture;
 mod client;
 mod codes;
@@ -15,10 +17,12 @@ mod copy;
 mod crashes;
 mod creation;
 mod draft;
+mod emptiness;
 mod engine;
 mod examination;
 mod footprint;
 mod functions;
+mod generations;
 mod guard;
 mod halt;
 mod header;
@@ -42,14 +46,18 @@ mod shape;
 mod shortcut;
 mod side;
 mod sqlite;
+mod stale_entries;
+mod statistics;
 mod syntax;
 mod trail;
 mod unreported;
 mod upgrade;
 mod warm_up;
 
+pub use btree::leads_to_rows;
 pub use client::Client;
 pub use context::{Budget, Context, PutOff, Writes};
+pub use copy::page_before_file;
 pub use crashes::remember_crashes;
 pub use creation::Created;
 pub use engine::{Commit, Done, Engine, Outcome, Transaction};
@@ -60,7 +68,7 @@ pub use rewrite::{NewPages, Rewrite};
 pub use scratch::{Scratch, ScratchFile, SpilledChanges};
 pub use side::epoch_of;
 
-pub use sqlite::{bound_statement_memory, is_containing_panics};
+pub use sqlite::{bound_statement_memory, is_containing_panics, prefetch};
 pub use tidewater_schema::{App, not_rolled_out};
 pub use tidewater_sqlite::stack::with_full_depth;
 pub use tidewater_sqlite::start_loading;

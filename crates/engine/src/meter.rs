@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use tidewater_model::{Code, Error, Version, limits};
 
 /// Work is counted in steps of SQLite's virtual machine, which take some 20 ns each.
-const INLINE_STEPS: u64 = 50_000;
+pub const INLINE_STEPS: u64 = 50_000;
 pub const STATEMENT_STEPS: u64 = 100;
 pub const PAGE_STEPS: u64 = 40;
 pub const BYTES_TO_A_STEP: usize = 8;
@@ -100,6 +100,8 @@ pub struct Meter {
     steps: Cell<u64>,
     next_look: Cell<u64>,
     stopped_at: Cell<u64>,
+    /// Once the call has been given a [stand-in](crate::ahead), the step at which it must end.
+    void_until: Cell<Option<u64>>,
     stopwatch: Cell<Option<Stopwatch>>,
     /// When a client's request must end, if it is timed.
     request_ends: Cell<Option<Instant>>,
@@ -134,6 +136,7 @@ impl Meter {
             // Most inline calls end before they would read the clock.
             next_look: if budget == Budget::Inline { 10 * STEPS_BETWEEN_LOOKS } else { 0 }.into(),
             stopped_at: 0.into(),
+            void_until: None.into(),
             stopwatch: None.into(),
             request_ends: None.into(),
             deadline: None.into(),
@@ -213,7 +216,11 @@ impl Meter {
         if self.steps.get() >= self.next_look.get() {
             self.look();
         }
-        if self.stop.borrow().is_some() { Err(Halt) } else { Ok(()) }
+        if self.has_stopped() { Err(Halt) } else { Ok(()) }
+    }
+
+    pub fn has_stopped(&self) -> bool {
+        self.stop.borrow().is_some()
     }
 
     /// Also fails if the running statement has passed a limit.
@@ -235,7 +242,7 @@ impl Meter {
     fn look(&self) {
         if self.is_inline() {
             self.count_time_as_steps();
-            if self.steps.get() > INLINE_STEPS {
+            if self.steps.get() > self.void_until.get().unwrap_or(INLINE_STEPS) {
                 self.stop(Stop::OverBudget);
             }
         } else {
@@ -365,11 +372,22 @@ impl Meter {
         Halt
     }
 
+    /// Lets an inline call go on for so many steps, though it can only end as over budget.
+    pub fn make_void(&self, steps: u64) {
+        let until = self.void_until.get().unwrap_or(INLINE_STEPS.min(self.steps() + steps));
+        self.void_until.set(Some(until));
+        self.next_look.update(|next| next.min(until + 1));
+    }
+
+    pub fn is_void(&self) -> bool {
+        self.void_until.get().is_some()
+    }
+
     /// Ends the whole call.
     pub fn stop(&self, why: Stop) -> Halt {
         self.stop.borrow_mut().get_or_insert_with(|| {
             self.stopped_at.set(self.steps());
-            why
+            if self.is_void() { Stop::OverBudget } else { why }
         });
         Halt
     }
@@ -384,6 +402,9 @@ impl Meter {
 
     /// Replaces a result with the reason that the call stopped, if it did.
     pub fn verdict<T>(&self, result: Result<T, Stop>) -> Result<T, Stop> {
+        if self.is_void() {
+            return Err(Stop::OverBudget);
+        }
         self.stop.take().or_else(|| self.excess.take().map(Stop::Refused)).map_or(result, Err)
     }
 

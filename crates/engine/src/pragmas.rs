@@ -54,6 +54,8 @@ pub enum Handling {
     Set(Switch, bool),
     /// It lasts until the next commit, so it is no part of the session.
     DeferForeignKeys(bool),
+    /// Ends the refusal of indexes that have [stale entries](crate::stale_entries).
+    TrustIndexes,
 }
 
 impl Handling {
@@ -71,6 +73,7 @@ pub fn handling(name: &str, value: Option<&str>) -> Result<Handling, String> {
     let on = value.map(is_on);
     Ok(match (name.as_str(), switch, on) {
         ("incremental_vacuum", ..) => Handling::Write,
+        (crate::stale_entries::TRUST, _, None) => Handling::TrustIndexes,
         ("optimize" | "shrink_memory", ..) => Handling::Skip,
         ("defer_foreign_keys", _, Some(on)) => Handling::DeferForeignKeys(on),
         (_, Some(switch), Some(on)) => Handling::Set(switch, on),

@@ -88,6 +88,14 @@ fn changes_rows(words: &[&str]) -> bool {
     has(words, "UPDATE") || has(words, "DELETE") || syntax::inserts(words.iter().copied())
 }
 
+/// Most statements begin with one of the plain words, and need not be cut into tokens.
+fn plain_start(script: &str) -> Option<&'static str> {
+    let (word, [b' ' | b'\n', ..]) = script.as_bytes().split_first_chunk::<6>()? else {
+        return None;
+    };
+    PLAIN.into_iter().find(|it| word.eq_ignore_ascii_case(it.as_bytes()))
+}
+
 fn telling_words(script: &str) -> Vec<&str> {
     let mut words = text::tokens(script).map(|(_, bytes)| &script[bytes]).peekable();
     let says_all = |first: &&str| PLAIN.iter().any(|it| first.eq_ignore_ascii_case(it));
@@ -97,6 +105,11 @@ fn telling_words(script: &str) -> Vec<&str> {
 }
 
 fn script_reads(script: &str, may_begin: bool) -> bool {
+    match plain_start(script) {
+        Some("SELECT") if !script.contains(';') => return true,
+        Some("SELECT") | None => {}
+        Some(_) => return false,
+    }
     telling_words(script).split(|word| *word == ";").all(|words| {
         let has = |name| has(words, name);
         match words.first().map_or(String::new(), |it| it.to_ascii_uppercase()).as_str() {
@@ -109,7 +122,9 @@ fn script_reads(script: &str, may_begin: bool) -> bool {
             "PRAGMA" => {
                 let pragma = words.concat().to_ascii_lowercase();
                 let is_stored = STORED_PRAGMAS.iter().any(|name| pragma.contains(name));
-                !(is_stored && (has("=") || has("(")) || pragma.contains("incremental_vacuum"))
+                let writes = ["incremental_vacuum", crate::stale_entries::TRUST];
+                !(is_stored && (has("=") || has("("))
+                    || writes.iter().any(|it| pragma.contains(it)))
             }
             _ => false,
         }

@@ -6,6 +6,7 @@ use crate::crashes::Work;
 use crate::engine::{Shared, Suspended};
 use crate::header::Header;
 use crate::host::Host;
+use crate::kept::Kept;
 use crate::large::{self, Spill};
 use crate::meter::Stop;
 use crate::pragmas::Settings;
@@ -25,8 +26,6 @@ use tidewater_schema::Lens;
 
 /// The thread that serves requests parses no schema of an app with more tables than this.
 const NARROW_TABLES: usize = 16;
-/// One for the thread that serves requests, and one for a worker.
-const OPENED_AHEAD: usize = 2;
 
 pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Result<Done, Stop> {
     let (app, newest) = (context.app, version_to_reach(&context));
@@ -34,7 +33,14 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
     let may_examine = !context.failed_upgrade && !matches!(context.writes, Writes::Refused(_));
     Host::serve(context, |host| {
         commands::admit(&host.meter, request)?;
-        if let Some(first) = shared.side.recall(host, request)? {
+        let (first, keeps_reply) = (shared.side.recall(host, request), keeps_reply(request));
+        if keeps_reply
+            && host.meter.is_inline()
+            && !matches!(first, Ok(Some(_)) | Err(Stop::Refused(_)))
+        {
+            Kept(host).ask_for_tail()?;
+        }
+        if let Some(first) = first? {
             return Ok(first);
         }
         if let Some(id) = request.session.transaction {
@@ -42,15 +48,20 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
         }
         let stored = host.draft.borrow().header.version;
         rules.upgrade = newest.filter(|newest| *newest > stored);
-        let lens = lens(app, stored, request.version, rules.upgrade)?;
+        let lens = lens(host, app, request.version, rules.upgrade)?;
         refuse_writes_if_retired(app, request.version, &mut rules);
-        if keeps_reply(request) && !matches!(rules.writes, Writes::Refused(_)) {
+        if keeps_reply && !matches!(rules.writes, Writes::Refused(_)) {
             claim_write_lock(&rules)?;
         }
         let settings = Settings::from_session(&request.session.pragmas, is_load(request));
+        let suspect_since = lens.as_ref().map_or(Version(0), |lens| lens.suspect_since());
         let connection = Work::LoadingSchema(host.db)
             .run(|| borrow_connection(shared, host, request, (app, lens), settings))??;
-        let is_due = || examination::is_due(&host.draft.borrow().header, app, &connection.shape);
+        let is_due = || {
+            let header = &host.draft.borrow().header;
+            examination::is_due(header, app, &connection.shape)
+                || crate::stale_entries::is_check_due(header, suspect_since, host.cluster_version)
+        };
         if may_examine && !settings.loading && is_due() {
             give_back(shared, host, connection);
             return Err(Stop::NeedsExamination);
@@ -124,18 +135,19 @@ pub fn resume(
     })
 }
 
-/// Leaves connections in the pool for the clients of a version, with these statements prepared.
+/// Leaves `count` connections in the pool for the clients of a version, with these statements prepared.
 pub fn open_ahead(
     shared: &Shared,
     context: Context<'_>,
     (client, settings): (Version, Settings),
     texts: &[Box<str>],
+    count: usize,
 ) -> Result<(), Stop> {
     let (app, request) = (context.app, SqlRequest::default());
-    let all_rules = [(); OPENED_AHEAD].map(|()| rules(&request, &context));
+    let all_rules = Vec::from_iter((0..count).map(|_| rules(&request, &context)));
     Host::serve(context, |host| {
         commands::admit(&host.meter, &request)?;
-        let lens = lens(app, host.draft.borrow().header.version, Some(client), None)?;
+        let lens = lens(host, app, Some(client), None)?;
         let mut opened = Vec::new();
         for rules in all_rules {
             let mut connection = Work::LoadingSchema(host.db).run(|| {
@@ -143,6 +155,8 @@ pub fn open_ahead(
             })??;
             let (session, progress, has_logged, first_wrote) = Default::default();
             let mut runner = Runner {
+                shared,
+                planning: None,
                 host,
                 connection: &mut connection,
                 rules,
@@ -208,8 +222,8 @@ fn rules(request: &SqlRequest, context: &Context<'_>) -> Rules {
 }
 
 fn lens(
+    host: &Host<'_>,
     app: Option<&App>,
-    stored: Version,
     asked: Option<Version>,
     upgrade: Option<Version>,
 ) -> Result<Option<Arc<Lens>>, Stop> {
@@ -218,15 +232,21 @@ fn lens(
             "this database has no app, so it has no schema versions: leave the version out";
         return asked.map_or(Ok(None), |_| Err(Code::NotFound.error(message).into()));
     };
+    let stored = host.draft.borrow().header.version;
+    let lens = |client| match app.known_lens(stored, client) {
+        Some(known) => Ok(Some(known)),
+        // That takes milliseconds for a wide schema.
+        None if host.meter.is_inline() && client <= stored => Err(Stop::OverBudget),
+        None => Ok(Some(app.past_lens(stored, client)?)),
+    };
     // A database that can't reach any live version still answers reads at its own.
     if asked == Some(stored) && stored < app.oldest_live() {
-        return upgrade
-            .map_or_else(|| Ok(Some(app.lens(stored, None)?)), |to| Err(Stop::NeedsUpgrade(to)));
+        return upgrade.map_or_else(|| lens(stored), |to| Err(Stop::NeedsUpgrade(to)));
     }
     asked.map_or(Ok(()), |asked| app.admit(asked))?;
     match upgrade {
         Some(newest) if asked.is_none_or(|asked| asked > stored) => Err(Stop::NeedsUpgrade(newest)),
-        _ => Ok(Some(app.lens(stored, asked)?)),
+        _ => lens(asked.unwrap_or(stored)),
     }
 }
 
@@ -273,7 +293,7 @@ fn borrow_connection(
         !settings.loading && !host.draft.borrow().header.has_no_orphans;
     let fits = |connection: &Connection| !is_unchecked || connection.matches_database();
     let pooled = match host.meter.is_inline() {
-        true => shared.pool.take(&key).ok_or(None),
+        true => shared.pool.take_inline(&key).ok_or(None),
         false => shared.pool.take_or_wait_for_turn(&key).map_err(Some),
     };
     let connection = match pooled {
@@ -310,6 +330,8 @@ fn serve(
     let shape_before = host.capture.borrow().committed_shape().clone();
     let session = request.session.clone();
     let mut runner = Runner {
+        shared,
+        planning: None,
         host,
         connection: &mut connection,
         rules,
@@ -386,7 +408,7 @@ pub fn give_back(shared: &Shared, host: &Host<'_>, mut connection: Box<Connectio
     // After a stop, the rollback itself may be cut short. The connection is then just closed.
     if connection.handle.is_autocommit() || connection.handle.execute_batch("ROLLBACK").is_ok() {
         connection.tainted |= host.meter.has_spoilt_connection();
-        shared.pool.give_back(connection);
+        shared.pool.give_back(connection, host.meter.is_inline());
     }
 }
 

@@ -6,35 +6,35 @@
 
 use crate::connection::{Connection, Key};
 use crate::engine::Shared;
-use crate::header::Fingerprint;
+use crate::generations::Generations;
+use crate::header::{Fingerprint, Header};
 use crate::host::Host;
 use crate::meter::Stop;
-use crate::shape::Shape;
+use crate::shape::{Own, Shape};
 use crate::unreported::Sequences;
 use crate::{App, Commit, Engine, request};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use std::sync::{Arc, OnceLock};
 use tidewater_model::Version;
-use tidewater_schema::{Inputs, Part, Route, Shortcut};
+use tidewater_schema::{Inputs, Lender, Part, Recorder, Route, Shortcut, WrittenRows};
 
 /// Past this many, the one that was used longest ago is forgotten.
-const RELEASES: usize = 16;
-/// Past this much, all of a release's surveys are forgotten.
-const SURVEY_BYTES: usize = 4 << 20;
+const ROUTES: usize = 16;
+/// Surveys are small, and outlast their routes. A database that wakes uses those of all that it slept through.
+const SURVEY_BYTES: usize = 16 << 20;
 const BYTES_BESIDE_ROWS: usize = 2048;
+/// An inline upgrade gets half of a call's budget, since its request runs in the same turn.
+const STEPS_HELD_BACK: u64 = crate::meter::INLINE_STEPS / 2;
 
-/// The version that a database has, and the lens of the one that it is to reach.
+/// The version that a database has, and the digest of the one that it is to reach.
 type Ends = (Version, u64);
-
-/// The one that was used last comes last.
-#[derive(Default)]
-pub struct Releases(Mutex<Vec<(Ends, Arc<Release>)>>);
+type SharedRoute = Arc<OnceLock<Option<Route>>>;
 
 #[derive(Default)]
-struct Release {
-    route: OnceLock<Option<Route>>,
-    surveys: Mutex<(FxHashMap<Fingerprint, Arc<Survey>>, usize)>,
+pub struct Releases {
+    /// The one that was used last comes last.
+    routes: Mutex<Vec<(Ends, SharedRoute)>>,
+    surveys: Generations<(Ends, Fingerprint), Arc<Survey>, SURVEY_BYTES>,
 }
 
 /// What a release does to the databases that have one fingerprint.
@@ -46,32 +46,29 @@ struct Survey {
     reached: OnceLock<Fingerprint>,
 }
 
-impl Releases {
-    fn get(&self, ends: Ends, may_add: bool) -> Option<Arc<Release>> {
-        let mut known = self.0.lock();
-        let found = known.iter().position(|it| it.0 == ends).map(|at| known.remove(at).1);
-        let release = found.or_else(|| may_add.then(Arc::default))?;
-        known.push((ends, release.clone()));
-        let forgotten = (known.len() > RELEASES).then(|| known.remove(0));
-        drop((known, forgotten));
-        Some(release)
-    }
-
-    pub fn clear(&self) {
-        let forgotten = std::mem::take(&mut *self.0.lock());
-        drop(forgotten);
+impl Survey {
+    fn bytes(&self) -> usize {
+        let own_bytes = 2 * self.shape.own.encode().len();
+        BYTES_BESIDE_ROWS + own_bytes + self.shortcut.bytes() + self.part.bytes()
     }
 }
 
-impl Release {
-    fn remember(&self, fingerprint: Fingerprint, survey: Arc<Survey>) {
-        let own_bytes = 2 * survey.shape.own.encode().len();
-        let bytes = BYTES_BESIDE_ROWS + own_bytes + survey.shortcut.bytes() + survey.part.bytes();
-        let mut surveys = self.surveys.lock();
-        let forgotten = (surveys.1 > SURVEY_BYTES).then(|| std::mem::take(&mut *surveys));
-        surveys.1 += bytes;
-        surveys.0.insert(fingerprint, survey);
-        drop((surveys, forgotten));
+impl Releases {
+    fn route(&self, ends: Ends) -> SharedRoute {
+        let mut known = self.routes.lock();
+        let found = known.iter().position(|it| it.0 == ends).map(|at| known.remove(at).1);
+        let route = found.unwrap_or_default();
+        known.push((ends, route.clone()));
+        let forgotten = (known.len() > ROUTES).then(|| known.remove(0));
+        drop((known, forgotten));
+        route
+    }
+
+    /// The routes, which are large, and whatever tells of a database's own objects.
+    pub fn forget_some(&self) {
+        let forgotten = std::mem::take(&mut *self.routes.lock());
+        drop(forgotten);
+        self.surveys.forget(|it| it.shape.own != Own::default());
     }
 }
 
@@ -84,34 +81,35 @@ impl Engine {
         inputs: &Inputs,
         to: Version,
     ) -> Option<Commit> {
-        let (header, may_work) = (host.draft.borrow().header.clone(), !host.meter.is_inline());
+        let header = host.draft.borrow().header.clone();
         // The long way makes up for what earlier versions of Tidewater left undone.
         if header.is_unchecked || !header.has_logged_defaults || !header.has_checked_entries {
             return None;
         }
-        let ends = (header.version, app.past_lens(to, to).ok()?.id());
-        let release = self.0.releases.get(ends, may_work)?;
-        if may_work {
-            release.route.get_or_init(|| Route::new(app, header.version, to).ok());
+        let stops = Route::stops(app, header.version, to);
+        if host.meter.is_inline() && (stops.len() > 1 || host.meter.spend(STEPS_HELD_BACK).is_err())
+        {
+            return None;
         }
-        let route = release.route.get()?.as_ref()?;
         host.draft.borrow_mut().touch_first_page().ok()?;
-        let known = release.surveys.lock().0.get(&header.fingerprint).cloned();
-        let fits = |it: &Survey| self.transact(host, &Part::default(), |to| it.shortcut.fits(to));
-        let survey = match known.filter(|it| fits(it) == Ok(true)) {
-            Some(survey) => survey,
-            None if may_work => {
-                let survey = Arc::new(self.survey(host, app, route).ok()?);
-                release.remember(header.fingerprint, survey.clone());
-                survey
-            }
-            None => return None,
-        };
-        let commit = self.follow(host, (route, &survey), inputs, to).ok()?;
+        let commit = self.follow(host, app, inputs, &stops).ok()?;
         commit.inspect(|_| metrics::counter!("tidewater_upgrade_shortcuts_total").increment(1))
     }
 
-    fn survey(&self, host: &Host<'_>, app: &App, route: &Route) -> Result<Survey, Stop> {
+    /// That of the route from the draft's version to this one.
+    fn survey(&self, host: &Host<'_>, app: &App, to: Version) -> Result<Arc<Survey>, Stop> {
+        let Header { version: from, fingerprint, .. } = host.draft.borrow().header;
+        let (ends, releases) =
+            ((from, app.stored(to).ok_or(Stop::OverBudget)?.digest), &self.0.releases);
+        let fits = |it: &Survey| self.transact(host, &Part::default(), |to| it.shortcut.fits(to));
+        match releases.surveys.get(&(ends, fingerprint)).filter(|it| fits(it) == Ok(true)) {
+            Some(survey) => return Ok(survey),
+            None if host.meter.is_inline() => return Err(Stop::OverBudget),
+            None => {}
+        }
+        let route = releases.route(ends);
+        let route = route.get_or_init(|| Route::new(app, from, to).ok());
+        let route = route.as_ref().ok_or(Stop::OverBudget)?;
         let (shortcut, part) = self.transact(host, &Part::default(), |connection| {
             Shortcut::new(connection, app, route, Shape::may_read)
         })?;
@@ -120,42 +118,53 @@ impl Engine {
             self.transact(host, &part, |connection| Shape::read_unexamined(connection, own))?,
         );
         host.meter.carry_on(0)?;
-        Ok(Survey { shortcut, shape, part, reached: OnceLock::new() })
+        let survey = Arc::new(Survey { shortcut, shape, part, reached: OnceLock::new() });
+        releases.surveys.put((ends, fingerprint), survey.clone(), survey.bytes());
+        Ok(survey)
     }
 
     fn follow(
         &self,
         host: &Host<'_>,
-        (route, survey): (&Route, &Survey),
+        app: &App,
         inputs: &Inputs,
-        to: Version,
+        stops: &[Version],
     ) -> Result<Option<Commit>, Stop> {
-        let Survey { shortcut, shape, part, reached } = survey;
+        let first = self.survey(host, app, stops[0])?;
+        // No shortcut changes what a shape says, or moves the tables of its part.
+        let Survey { shape, part, .. } = &*first;
         host.capture.borrow_mut().start_from(shape.clone());
-        let sequences = || match shape.has_sequences && route.counts() {
+        let counts = shape.has_sequences && (stops.len() > 1 || first.shortcut.counts());
+        let sequences = || match counts {
             true => self.transact(host, part, |connection| Sequences::read(connection, shape)),
             false => Ok(Sequences::default()),
         };
-        let before = sequences()?;
-        let changes = shortcut.take(
-            route,
-            &|part, work| self.transact(host, part, work),
-            inputs,
-            &mut &*host,
-        )?;
-        let after = sequences()?;
-        let fingerprint = match reached.get() {
-            Some(known) => *known,
-            None => self.transact(host, part, |connection| shape.fingerprint(connection))?,
+        let lend: &Lender<'_> = &|part, work| self.transact(host, part, work);
+        let (before, mut rows) = (sequences()?, WrittenRows::default());
+        for (at, &stop) in stops.iter().enumerate() {
+            let survey = if at == 0 { first.clone() } else { self.survey(host, app, stop)? };
+            let Survey { shortcut, shape, part, reached } = &*survey;
+            shortcut.take(lend, inputs, &mut &*host, &mut rows)?;
+            let fingerprint = match reached.get() {
+                Some(known) => *known,
+                None => self.transact(host, part, |connection| shape.fingerprint(connection))?,
+            };
+            reached.get_or_init(|| fingerprint);
+            let header = &mut host.draft.borrow_mut().header;
+            (header.fingerprint, header.version) = (fingerprint, stop);
+        }
+        let own = Recorder::own_tables(&host);
+        let changes = match stops {
+            [_, .., last] => rows.changes(lend, &*app.past_lens(*last, *last)?, &own)?,
+            _ => first.shortcut.changes(&rows, lend, &own)?,
         };
-        reached.get_or_init(|| fingerprint);
+        let after = sequences()?;
         {
-            let (mut draft, mut capture) = (host.draft.borrow_mut(), host.capture.borrow_mut());
+            let mut capture = host.capture.borrow_mut();
             changes.iter().for_each(|change| capture.push(change));
             after.capture_since(&before, &mut capture);
             capture.lens = None;
             capture.commit();
-            (draft.header.fingerprint, draft.header.version) = (fingerprint, to);
         }
         // The meter keeps the verdict.
         _ = host.check_size();

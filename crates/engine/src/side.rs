@@ -2,7 +2,7 @@
 //! database's pages, so it commits, replicates and moves with them.
 //!
 //! The replies to requests that had idempotency keys, and a mark for each interactive transaction that
-//! committed, are [kept values](crate::kept). The ids of own tables, and what a recovery notes, are in the
+//! committed, are [kept values](crate::kept). The ids of own tables, statistics, and what a recovery notes, are in the
 //! side file: a second SQLite file, which most databases lack. Up to 0.3.1 that had the replies and marks too.
 
 use crate::host::Host;
@@ -26,6 +26,7 @@ const OWN_SCHEMA_KEY: &[u8] = b"";
 const RECOVERY_KEY: &[u8] = b"r";
 /// Until it expires, a key that is unknown may be one that a recovery lost.
 const LOST_KEYS_KEY: &[u8] = b"k";
+const STATISTICS_KEY: &[u8] = b"s";
 /// Marks a transaction that changed nothing, though the request that ended it did.
 const LATER_WRITES: &[u8] = b"l";
 
@@ -77,6 +78,14 @@ impl Side {
     pub fn set_own(&self, host: &Host<'_>, own: &Own) -> Result<(), Stop> {
         host.draft.borrow_mut().header.has_own_schema = true;
         self.put(host, OWN_SCHEMA_KEY, i64::MAX, &OWN.encode(own))
+    }
+
+    pub fn statistics(&self, host: &Host<'_>) -> Result<Option<Vec<u8>>, Stop> {
+        Ok(self.get(host, STATISTICS_KEY)?.map(|(value, _)| value))
+    }
+
+    pub fn set_statistics(&self, host: &Host<'_>, value: &[u8]) -> Result<(), Stop> {
+        self.put(host, STATISTICS_KEY, i64::MAX, value)
     }
 
     /// The first reply to this request, if it is a repeat.
@@ -219,7 +228,7 @@ impl Side {
             ),
             None => Code::Conflict.error(
                 "the transaction is no longer open, as it idled too long, a reply was lost or its \
-                 database's home changed: start it again from BEGIN",
+                 database's home changed, or it had to give way to another writer: start it again from BEGIN",
             ),
         })
     }

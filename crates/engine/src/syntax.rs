@@ -20,8 +20,8 @@ pub enum Kind {
     Pragma,
     Explain,
     Vacuum,
-    /// `REINDEX` and `ANALYZE`.
-    Upkeep,
+    Reindex,
+    Analyze,
 }
 
 /// The kind of the one statement in `sql`, and the text to run for it.
@@ -61,9 +61,9 @@ pub fn classify(sql: &str) -> Result<(Kind, &str), SqlError> {
         "VACUUM" if has("INTO") => return Err(Code::BadRequest.error(NO_ATTACH).into()),
         // This gives back free pages too, and never renumbers rows.
         "VACUUM" => return Ok((Kind::Vacuum, "PRAGMA incremental_vacuum")),
-        // One tenant's statistics would steer the plans of all who share its connection.
-        "ANALYZE" => return Ok((Kind::Upkeep, "PRAGMA optimize")),
-        "REINDEX" => Kind::Upkeep,
+        // The engine gathers statistics itself, and this does nothing.
+        "ANALYZE" => return Ok((Kind::Analyze, "PRAGMA optimize")),
+        "REINDEX" => Kind::Reindex,
         _ => Kind::Rows,
     };
     Ok((kind, sql))

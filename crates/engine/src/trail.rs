@@ -116,6 +116,8 @@ impl Engine {
                 now,
                 seed,
                 writes,
+                // Its first request has run, so finalizing an update makes no examination due for it.
+                cluster_version: Default::default(),
                 ..Context::new(pages, app.as_ref())
             };
             let request = postcard::from_bytes(&request).expect("this process encoded it");

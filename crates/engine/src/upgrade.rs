@@ -9,7 +9,7 @@ use crate::rewrite::Overflow;
 use crate::shape::Shape;
 use crate::sqlite::{File, Host as _};
 use crate::unreported::Sequences;
-use crate::{App, Commit, Context, Engine, Rewrite, Scratch, examination, request};
+use crate::{App, Commit, Context, Engine, Rewrite, Scratch, examination, request, stale_entries};
 use rustix::time::{ClockId, clock_gettime};
 use std::{sync::Arc, time::Duration};
 use tidewater_model::changes::Changes;
@@ -115,15 +115,22 @@ pub enum Job {
     Reach(Version),
     /// It is done with no commit if there is no [shortcut](crate::shortcut).
     Shortcut(Version),
+    /// Looks for [stale entries](stale_entries), and keeps nothing.
+    CheckSearches,
     /// Without `repairs` it only notes that it has been tried.
     Examine {
         repairs: bool,
+        /// What that look has found.
+        is_stale: bool,
     },
 }
 
 pub enum Attempt {
     Done(Option<Commit>),
     Rewritten(Box<Rewrite>),
+    Checked {
+        is_stale: bool,
+    },
     Failed(Failure),
     /// It passed this limit.
     Exceeded(Error),
@@ -281,7 +288,7 @@ impl Engine {
                 Job::Reach(to) if to <= from && !is_new => return Ok(Attempt::Done(None)),
                 Job::Shortcut(to) if to <= from || is_new => return Ok(Attempt::Done(None)),
                 Job::Reach(to) | Job::Shortcut(to) => to,
-                Job::Examine { .. } => from,
+                Job::CheckSearches | Job::Examine { .. } => from,
             };
             let (memory_bytes, pages) = (allowance.memory_bytes, host.page_count(File::Main));
             let is_shown = from < to && to <= allowance.shown;
@@ -325,15 +332,19 @@ impl Engine {
                 app.and_then(|app| self.take_shortcut(host, app, inputs, to)),
             ));
         }
+        if job == Job::CheckSearches {
+            return stale_entries::check(host, app);
+        }
         let (mut header, is_new) =
             (host.draft.borrow().header.clone(), host.page_count(File::Main) == 0);
         let handle = open_handle(host)?;
         let before = Arc::new(Shape::read(&handle, self.0.side.own(host)?)?);
         let (from, examines) = (header.version, matches!(job, Job::Examine { .. }));
-        if examines && !examination::is_due(&header, app, &before) {
+        let has_checked = examines && stale_entries::due(host, app)?.is_some();
+        if examines && !has_checked && !examination::is_due(&header, app, &before) {
             return Ok(Attempt::Done(None));
         }
-        let repairs = job != Job::Examine { repairs: false };
+        let repairs = !matches!(job, Job::Examine { repairs: false, .. });
         let given = inputs;
         let inputs = &Inputs {
             owes_defaults: repairs && !header.has_logged_defaults,
@@ -416,6 +427,9 @@ impl Engine {
             draft.header.has_heirs = header.has_heirs;
             draft.header.has_no_orphans = false;
             draft.header.has_checked_entries |= examines || !before.has_suspect_index;
+            if let (Job::Examine { is_stale, .. }, true) = (job, has_checked) {
+                stale_entries::note_check(&mut draft.header, is_stale, host.cluster_version);
+            }
             capture.commit();
             draft.commit();
         }

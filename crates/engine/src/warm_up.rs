@@ -16,6 +16,9 @@ use tidewater_model::Version;
 /// So many of the latest schemas are known to have their connections.
 const SCHEMAS: usize = 64;
 
+/// The release waits while they are opened, so further threads get theirs when they first need them.
+const MOST_THREADS: usize = 4;
+
 type Warmed = (Fingerprint, Version, Arc<OnceLock<()>>);
 
 #[derive(Default)]
@@ -61,10 +64,12 @@ impl Engine {
         if let Some(after) = header(&mut pages).filter(|it| !it.has_own_schema) {
             self.0.warmed.once(after.fingerprint, to, || {
                 let (settings, texts) = self.0.pool.statements_for(before.fingerprint);
+                // One for each thread that serves requests, and one for a worker.
+                let count = 1 + self.0.pool.threads_with(before.fingerprint).clamp(1, MOST_THREADS);
                 for client in clients {
                     let context = Context { db: context.db, ..Context::new(&mut pages, Some(app)) };
                     // The request that needs such a connection will say what is wrong.
-                    _ = request::open_ahead(&self.0, context, (*client, settings), &texts);
+                    _ = request::open_ahead(&self.0, context, (*client, settings), &texts, count);
                 }
             });
         }

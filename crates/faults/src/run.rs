@@ -198,6 +198,8 @@ impl RunOptions {
         {
             variables.push(("TIDEWATER_HASTY_CHECKPOINTS", "1"));
         }
+        // A fault run's load would never move an edge's loops between threads.
+        variables.push(("TIDEWATER_LOOP_THREADS", "any"));
         if let Some(minio) = minio {
             options.extend(["--store", &bucket, "--store-endpoint", &minio.url]);
             variables.extend(minio::KEYS);

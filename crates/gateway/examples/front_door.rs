@@ -111,7 +111,7 @@ impl Node {
             router,
             tidewater_gateway::Revocations::start(net.clone(), authority).await?,
             axum::Router::new(),
-            None,
+            Vec::new(),
         )
         .await?;
         Ok(Self { port: net.my_config().port, token, tls })

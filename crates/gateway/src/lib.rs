@@ -49,14 +49,14 @@ use tidewater_reactor::{Bell, Front, Sockets};
 /// `routes` get the caller's [`tidewater_auth::Grant`] as an extension, and need an admin token
 /// unless `access` says otherwise. Pages under `/console` are served without one.
 ///
-/// An edge gives the parts of its loop, and gets the [`Front`] that the loop must then run.
+/// An edge gives the parts of each of its loops, and gets the [`Front`] that each must then run.
 pub async fn serve(
     net: Net,
     router: Router,
     revocations: Revocations,
     routes: axum::Router,
-    loop_parts: Option<(Sockets, Bell)>,
-) -> io::Result<(Arc<Seats>, Option<Box<dyn Front>>)> {
+    loop_parts: Vec<(Sockets, Bell)>,
+) -> io::Result<(Arc<Seats>, Vec<Box<dyn Front>>)> {
     let tls = net.certificates().map(|it| handshake::Tls::new(&it.for_clients()));
     let socket = net.listen(net.my_config().port)?;
     let (authority, audit) =
@@ -64,10 +64,11 @@ pub async fn serve(
     audit.record_queries_of(&authority);
     let routes = routes.merge(telemetry::routes(net.clone())).merge(audit.routes());
     let routes = routes.merge(tokens::routes(router.clone(), revocations));
-    let (entrance, opening) = loop_parts.map(front::open).unzip();
+    let (entrance, openings) = front::open(loop_parts);
     let door = Arc::new(door::Door::new(net, router, authority, audit, routes, entrance)?);
     let seats = Seats::new();
-    let front = opening.map(|opening| opening.finish(door.clone(), tls.clone(), seats.clone()));
+    let finish = |it: front::Opening| it.finish(door.clone(), tls.clone(), seats.clone());
+    let fronts = openings.into_iter().map(finish).collect();
     tokio::spawn(listener::accept(socket, tls, door, seats.clone()));
-    Ok((seats, front))
+    Ok((seats, fronts))
 }

@@ -3,6 +3,7 @@
 use crate::alarm::Alarm;
 use crate::body::RequestBody;
 use crate::door::Door;
+use crate::front::Speaks;
 use crate::handshake::Tls;
 use crate::seats::{Seat, Seats, none_is_free, refusal_limit};
 use crate::socket::{ClientSocket, Stream};
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -81,14 +83,18 @@ async fn converse(mut stream: Stream, door: Arc<Door>, seat: Option<Arc<Seat>>) 
             return drop(stream.shutdown().await);
         }
     }
+    let to_loop = door.entrance.as_ref().zip(seat.as_ref());
     if opens_with(&mut stream, http2::OPENING).await {
-        if let Err(error) = Box::pin(http2::serve(stream, door, seat)).await {
+        if let Some((entrance, seat)) = to_loop {
+            let speaks = Speaks::Http2(door.clone(), Handle::current());
+            return entrance.hand_over(stream, seat.clone(), speaks);
+        }
+        let in_a_task = |exchange: http2::Exchange| drop(tokio::spawn(exchange.answer()));
+        if let Err(error) = Box::pin(http2::serve(stream, door, seat, in_a_task)).await {
             tracing::debug!(%error, "a client's connection failed");
         }
-    } else if let Some((entrance, seat)) = door.entrance.as_ref().zip(seat.as_ref())
-        && front::may_be_plain(&stream.unread)
-    {
-        entrance.hand_over_http(stream, seat.clone());
+    } else if let Some((entrance, seat)) = to_loop.filter(|_| front::may_be_plain(&stream.unread)) {
+        entrance.hand_over(stream, seat.clone(), Speaks::Http1);
     } else {
         Box::pin(converse_by_hyper(stream, door, seat)).await;
     }

@@ -2,14 +2,24 @@
 
 use axum::body::Body;
 use axum::response::Response;
+use bytes::Bytes;
 use hyper::header::{CONNECTION, CONTENT_TYPE, HeaderValue, WWW_AUTHENTICATE};
 use hyper::{Method, StatusCode};
 use std::cell::RefCell;
+use std::sync::LazyLock;
 use std::time::{SystemTime, UNIX_EPOCH};
+use tidewater_model::home::{is_overloaded, overloaded};
 use tidewater_model::{Code, Error, Position, Result};
 
 /// Some clients compare it exactly, so it has no charset.
 const JSON: HeaderValue = HeaderValue::from_static("application/json");
+
+/// The counter and the body of the one refusal that comes by the thousand. Its further field tells a
+/// client that no other edge would do better.
+static OVERLOADED: LazyLock<(metrics::Counter, String)> = LazyLock::new(|| {
+    let error = overloaded();
+    (counter(error.code), error.to_json().replacen('{', r#"{"overloaded":true,"#, 1))
+});
 
 pub fn json(status: StatusCode, body: impl Into<Body>) -> Response {
     let mut response = Response::new(body.into());
@@ -19,9 +29,18 @@ pub fn json(status: StatusCode, body: impl Into<Body>) -> Response {
 }
 
 /// Counts an error that a client is about to get, and gives its status and its body.
-pub fn refusal(error: &Error) -> (StatusCode, String) {
-    metrics::counter!("tidewater_http_errors_total", "code" => error.code.name()).increment(1);
-    (StatusCode::from_u16(error.code.http_status()).expect("a valid status"), error.to_json())
+pub fn refusal(error: &Error) -> (StatusCode, Bytes) {
+    let status = StatusCode::from_u16(error.code.http_status()).expect("a valid status");
+    if is_overloaded(error) {
+        OVERLOADED.0.increment(1);
+        return (status, Bytes::from_static(OVERLOADED.1.as_bytes()));
+    }
+    counter(error.code).increment(1);
+    (status, error.to_json().into())
+}
+
+fn counter(code: Code) -> metrics::Counter {
+    metrics::counter!("tidewater_http_errors_total", "code" => code.name())
 }
 
 pub fn error(error: &Error) -> Response {

@@ -6,6 +6,7 @@ use crate::seats::Seat;
 use bytes::{Buf, BytesMut};
 use socket2::SockRef;
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -45,6 +46,15 @@ impl UnsentLimit {
     pub fn ask_for(&self) {
         self.0.store(true, Relaxed);
     }
+
+    /// Says whether it was.
+    pub fn apply_if_asked(&self, socket: &impl AsFd) -> bool {
+        let is_asked = self.0.load(Relaxed);
+        if is_asked {
+            let _ = SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES);
+        }
+        is_asked
+    }
 }
 
 /// A TCP connection whose writes fail once its client has read nothing for [`WRITE_STALL_TIME`].
@@ -78,9 +88,7 @@ impl ClientSocket {
         send: impl FnOnce(Pin<&mut TcpStream>, &mut Context<'_>) -> Poll<io::Result<usize>>,
     ) -> Poll<io::Result<usize>> {
         self.reset_on_close(self.abrupt_end.0.load(Relaxed))?;
-        if self.unsent_limit.take_if(|limit| limit.0.load(Relaxed)).is_some() {
-            let _ = SockRef::from(&self.tcp).set_tcp_notsent_lowat(UNSENT_BYTES);
-        }
+        self.unsent_limit.take_if(|limit| limit.apply_if_asked(&self.tcp));
         if let Poll::Ready(sent) = send(Pin::new(&mut self.tcp), cx) {
             self.stall = None;
             return Poll::Ready(sent);

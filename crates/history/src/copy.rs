@@ -14,7 +14,7 @@ use futures::{StreamExt, stream};
 use rusqlite::Connection;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use tidewater_engine::{Allowance, App, Context, Upgraded, is_write};
+use tidewater_engine::{Allowance, App, Context, PAGE_BYTES, Upgraded, is_write};
 use tidewater_lake::Database;
 use tidewater_model::changes::Changes;
 use tidewater_model::schema::{ObjectKind, Table};
@@ -25,6 +25,9 @@ use tidewater_schema::{Inputs, Partings, retyped_columns};
 /// Rows are written in transactions of about this many bytes, which bounds the memory they take.
 const BYTES_AT_ONCE: usize = 16 << 20;
 const TABLES_AT_ONCE: usize = 16;
+/// From this size of a scan on, rows go into a plain file. SQLite then keeps the pages of their indexes at
+/// hand, where each of those transactions would read, compare and write them again.
+const FILE_BYTES: u64 = 16 << 20;
 
 pub struct Copy {
     pub database: Arc<Database>,
@@ -196,6 +199,7 @@ impl Copy {
                 &Vec::from_iter(new.map(|it| it.table.id)),
             ));
         }
+        let mut file = None;
         for places in all.chunks(TABLES_AT_ONCE) {
             let scans = places.iter().map(|place| (&*self.database, self.tables[*place].table.id));
             let sized = places.iter().copied().zip(shared.scan_bytes(scans)?).collect::<Vec<_>>();
@@ -203,7 +207,13 @@ impl Copy {
             for run in sized.chunk_by(|one, next| one.1.max(next.1) <= SMALL_BYTES) {
                 let (places, bytes): (Vec<_>, Vec<_>) = run.iter().copied().unzip();
                 let _turn = shared.room.for_scans(&self.database.name, bytes.iter().sum());
-                self.load_together(shared, &places)?;
+                // All that the copy already has must go there and back.
+                let has = u64::from(self.store.count()) * PAGE_BYTES as u64;
+                let is_new = self.tables[places[0]].as_of.is_none();
+                if file.is_none() && is_new && bytes[0] >= FILE_BYTES.max(has / 4) {
+                    file = Some(OpenFile::new(shared, &self.store)?);
+                }
+                self.load_together(shared, &places, file.as_ref())?;
             }
             // Inserting rows has moved the counters.
             self.tables
@@ -211,7 +221,17 @@ impl Copy {
                 .filter(|slot| is_counters(slot))
                 .for_each(|slot| slot.as_of = None);
         }
-        self.load_together(shared, &stale(self, true))?;
+        if let Some(file) = file {
+            self.store = file.to_store(shared, &self.store)?;
+            // That writes the file's first page, and so settles its cookie.
+            self.edit(shared, |copy| {
+                let version: i32 = copy
+                    .pragma_query_value(None, "user_version", |it| it.get(0))
+                    .map_err(failed)?;
+                copy.pragma_update(None, "user_version", version).map_err(failed)
+            })?;
+        }
+        self.load_together(shared, &stale(self, true), None)?;
 
         let slots = self.tables.iter().enumerate().filter(|(_, slot)| !self.is_current(slot));
         self.missing = slots
@@ -224,12 +244,21 @@ impl Copy {
         slot.as_of.as_ref().is_some_and(|state| state.position() == self.database.position())
     }
 
-    fn load_together(&mut self, shared: &Shared, places: &[usize]) -> Result<()> {
+    /// With a `file`, the rows go there.
+    fn load_together(
+        &mut self,
+        shared: &Shared,
+        places: &[usize],
+        file: Option<&OpenFile>,
+    ) -> Result<()> {
         let sources =
             wait(join_all(places.iter().map(|&place| self.source(shared, &self.tables[place]))));
         let mut loaders = Vec::new();
         for (&place, (rows, changes)) in places.iter().zip(sources) {
-            loaders.push(Loader::new(&self.tables[place].table, rows, changes));
+            match file {
+                Some(file) => file.write(&self.tables[place].table, rows, changes)?,
+                None => loaders.push(Loader::new(&self.tables[place].table, rows, changes)),
+            }
             self.partials.remove(place);
             self.tables[place].as_of = Some(self.database.clone());
             let how = if changes { "rolled_forward" } else { "built" };

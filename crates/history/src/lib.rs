@@ -42,6 +42,7 @@ mod tables;
 mod taken;
 mod unexamined;
 mod verify;
+mod whole_rows;
 
 pub use gaps::gap_finder;
 

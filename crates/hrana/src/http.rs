@@ -12,19 +12,16 @@ use crate::in_vain::InVain;
 use crate::mark::{Mark, drivers_sql, has_drivers_fields, is_drivers_batch, may_need_mark};
 use crate::read::{self, RequestKind, malformed, required};
 use crate::salvage::salvage;
-use crate::standing::{Outline, Results, Sent, Standing};
+use crate::standing::{NEVER_OPEN, Outline, Results, Sent, Standing};
 use crate::stray;
 use crate::write::{self, Encode};
 use serde::Deserialize;
 use std::io::{self, Write};
 use std::mem::take;
 use tidewater_model::sql::{
-    Command, Condition, Output, Session, SqlError, SqlRequest, Statement, Step, TransactionId,
+    Command, Condition, Output, Session, SqlError, SqlRequest, Statement, Step,
 };
 use tidewater_model::{Code, DbId, Error, Result, Timestamp};
-
-/// An id begins with its epoch, and no database reaches this one.
-const NEVER_OPEN: TransactionId = TransactionId(u128::MAX);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Endpoint {
@@ -125,6 +122,12 @@ pub fn of_statements(
     };
     let exchange = Exchange { close: true, ..Exchange::new(Endpoint::Pipeline, None) };
     Ok(exchange.start(commands, &expansion, None))
+}
+
+/// Whether its baton names a transaction. Little is read of a body whose baton is null.
+pub fn is_in_transaction(json: &[u8], batons: &Batons, binding: impl FnOnce() -> String) -> bool {
+    let stream = salvage(json).and_then(|it| batons.open(&it.baton, &binding()).ok());
+    stream.is_some_and(|it| it.standing.names_transaction())
 }
 
 /// For a request that was refused before it could be read, if it names a transaction. `json` is as

@@ -5,6 +5,7 @@
 //! that carries on can neither commit what is left, nor slip into autocommit.
 
 use crate::Ending;
+use crate::in_vain::{starts_with_any, texts};
 use serde::{Deserialize, Serialize};
 use tidewater_model::sql::{
     Columns, Command, Condition, Description, Output, Session, SqlError, SqlRequest, TransactionId,
@@ -12,6 +13,9 @@ use tidewater_model::sql::{
 use tidewater_model::{Code, Error, Result};
 
 pub(crate) type Results = Vec<Result<Output, SqlError>>;
+
+/// An id begins with its epoch, and no database reaches this one.
+pub(crate) const NEVER_OPEN: TransactionId = TransactionId(u128::MAX);
 
 /// A stream's session, and what has become of the transaction that it names.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -57,6 +61,14 @@ impl Standing {
         Self { session, lost: Some(Lost { may_have_committed: true, is_left: false }) }
     }
 
+    /// For a client that may not know that its request failed to open a transaction. It has lost that
+    /// transaction as it would any other, but may also just send `BEGIN` again.
+    pub fn miss_opening(&mut self) {
+        if self.is_autocommit() {
+            (self.session.transaction, self.lost) = (Some(NEVER_OPEN), Some(Lost::default()));
+        }
+    }
+
     /// Lets the next statement start afresh, if the transaction is lost.
     pub fn leave(&mut self) {
         self.lost.iter_mut().for_each(|lost| lost.is_left = true);
@@ -74,7 +86,10 @@ impl Standing {
     /// The request for the home. Of a lost transaction, only `ROLLBACK` is passed on.
     pub fn request(&mut self, mut commands: Vec<Command>, close: bool) -> (SqlRequest, Sent) {
         let first = commands.iter().find(|it| !matches!(it, Command::GetAutocommit));
-        if self.is_left() && first.is_some_and(|first| Ending::of(first).is_none()) {
+        let begins = |it| texts(it).next().is_some_and(|sql| starts_with_any(sql, &["BEGIN"]));
+        if self.is_left() && first.is_some_and(|first| Ending::of(first).is_none())
+            || self.session.transaction == Some(NEVER_OPEN) && first.is_some_and(begins)
+        {
             (self.lost, self.session.transaction) = (None, None);
         }
         let ending = commands.first().and_then(Ending::of);

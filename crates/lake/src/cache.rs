@@ -4,8 +4,10 @@
 //! again. One that has lasted long is likely to go on. So an entry also leaves once it has been idle
 //! for as long as its object had lived when it was last used.
 
-use crate::manifest::ObjectId;
+use crate::disk_cache::DiskCache;
+use crate::manifest::{Lane, ObjectId};
 use crate::objects::Outcome;
+use crate::originals::Originals;
 use object_store::path::Path;
 use std::any::Any;
 use std::sync::Arc;
@@ -33,10 +35,23 @@ pub(crate) enum CacheKey {
     Chunk(ObjectId, u64),
     /// One database's in a row group.
     Keys(ObjectId, usize, DbId),
+    /// What has been worked out from a row group.
+    Digest(ObjectId, usize, Digest),
     Database(DbId, Moment),
     /// A page of stamps or a version, and when the lake was last reseeded. After that either may be
     /// written anew.
     Numbered(Path, Timestamp),
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum Digest {
+    /// Whether a mixed file has rows of this lane.
+    Holds(Lane),
+    Rowids(Lane),
+    /// One lane's rows, with the columns that the bytes describe.
+    Rows(Vec<u8>),
+    /// The same, with each distinct row once.
+    Coded(Vec<u8>),
 }
 
 impl CacheKey {
@@ -44,9 +59,11 @@ impl CacheKey {
         match self {
             Self::Object(path) => ObjectId::from_path(path),
             Self::Apps(id) => *id,
-            Self::Inherited(id) | Self::Footer(id) | Self::Chunk(id, _) | Self::Keys(id, ..) => {
-                Some(*id)
-            }
+            Self::Inherited(id)
+            | Self::Footer(id)
+            | Self::Chunk(id, _)
+            | Self::Keys(id, ..)
+            | Self::Digest(id, ..) => Some(*id),
             Self::Database(..) | Self::Numbered(..) => None,
         }
     }
@@ -86,6 +103,9 @@ pub(crate) struct Cache {
     entries: quick_cache::sync::Cache<CacheKey, Arc<Entry>, ByBytes>,
     last_expiry: AtomicI64,
     runtime: Option<Handle>,
+    pub disk: Option<Arc<DiskCache>>,
+    /// They take up to a quarter as much memory again.
+    pub originals: Originals,
 }
 
 impl Cache {
@@ -99,7 +119,13 @@ impl Cache {
             .expect("valid cache options");
         let (hasher, lifecycle) = Default::default();
         let entries = quick_cache::sync::Cache::with_options(options, ByBytes, hasher, lifecycle);
-        Self { entries, last_expiry: 0.into(), runtime: Handle::try_current().ok() }
+        Self {
+            entries,
+            last_expiry: 0.into(),
+            runtime: Handle::try_current().ok(),
+            disk: None,
+            originals: Originals::new(bytes as usize / 4),
+        }
     }
 
     pub fn peek<T: Any + Send + Sync>(&self, key: &CacheKey) -> Option<Arc<T>> {
@@ -141,6 +167,8 @@ impl Cache {
 
     pub fn clear(&self) {
         self.entries.clear();
+        self.originals.clear();
+        self.disk.iter().for_each(|disk| disk.clear());
     }
 
     /// Drops the idle entries, unless that was done a moment ago.
@@ -149,6 +177,8 @@ impl Cache {
             return;
         }
         self.last_expiry.store(now.0, Relaxed);
+        self.disk.iter().for_each(|disk| disk.expire());
+        self.originals.expire(now);
         self.entries.retain(|key, entry| {
             let used = Timestamp(entry.last_used.fetch_min(now.0, Relaxed).min(now.0));
             let age = key.object().map_or(USUAL_IDLE_TIME, |id| used.since(id.born));

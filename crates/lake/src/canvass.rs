@@ -43,6 +43,18 @@ impl Word {
         self.testimony.map(Since::into_inner)
     }
 
+    /// Whether the node knows of all the ids that it has ever known. Until an update is finalized there is no
+    /// testimony, so a node that has forgotten some, or keeps a higher one, says that it is not sure.
+    pub fn remembers(&self) -> bool {
+        self.testimony().map_or(self.is_sure, |it| !it.is_blank())
+    }
+
+    /// Whether the node may have committed more than it has heard of, and restarted.
+    fn may_have_reigned(&self) -> bool {
+        let keeps_more = |it: Testimony| it.is_blank() || it.highest > self.heard.snapshot;
+        self.testimony().map_or(!self.has_run_on, keeps_more)
+    }
+
     /// Whether the committer that `head` names stands behind it, if this is that node's answer.
     pub fn confirms(&self, head: &Head) -> bool {
         self.is_sure && self.has_run_on && self.heard.snapshot >= head.snapshot
@@ -64,6 +76,7 @@ pub(crate) struct Canvass {
     net: Net,
     knowledge: Mutex<Knowledge>,
     witness: Mutex<Witness>,
+    started: Timestamp,
     /// When the last canvass began. Callers that wait together share one.
     last: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -99,7 +112,8 @@ fn now() -> (Instant, Timestamp) {
 impl Canvass {
     pub fn new(net: Net, folder: Option<&Path>) -> Self {
         let witness = Mutex::new(Witness::open(folder));
-        Self { net, knowledge: Mutex::default(), witness, last: tokio::sync::Mutex::default() }
+        let (knowledge, last) = Default::default();
+        Self { started: net.now(), net, knowledge, witness, last }
     }
 
     pub fn witness(&self) -> MutexGuard<'_, Witness> {
@@ -113,6 +127,10 @@ impl Canvass {
 
     /// Notes a read of `head`. An empty store has the default one.
     pub fn saw(&self, head: &Head) {
+        // Its committer either remembered every earlier id, or jumped past them.
+        if head.stamp().time > self.started && self.witness().testimony.is_blank() {
+            self.witness().keep(head.snapshot);
+        }
         let mut known = self.knowledge.lock();
         known.sure_at = known.is_sure().then(now);
         if head.lineage.is_some() {
@@ -162,14 +180,16 @@ impl Canvass {
     /// The node that `head` names as the committer has run on only once its reign is known, or it is known
     /// to be stuck at the highest id. `head` is the latest that this node has seen.
     pub fn word(&self, heard: Heard, head: &Head) -> Word {
-        let testimony = Since::new(head.version, self.testimony());
+        let own = self.testimony();
+        let testimony = Since::new(head.version, own);
+        let says_all = testimony.is_some() || !own.is_blank() && own.highest <= heard.snapshot;
         let known = self.knowledge.lock();
         let is_settled = head.committer != self.net.me()
             || known.reign == Reign::Known
             || known.stuck_at == Some(head.snapshot);
         Word {
             heard,
-            is_sure: known.is_sure(),
+            is_sure: known.is_sure() && says_all,
             has_run_on: known.has_run_on && is_settled,
             testimony,
         }
@@ -192,8 +212,8 @@ impl Canvass {
             }
             let (words, mut by_edges) = futures::join!(self.ask_lake_nodes(), ask_edges(&self.net));
             let (mut known, mut heard) = (self.knowledge.lock(), heard.lock());
-            // A silent node may have taken over in the time that this one has missed.
-            if !was_sure && words.iter().any(Option::is_none) {
+            // Another node may have taken over in the time that this one has missed.
+            if !was_sure && words.iter().any(|it| it.as_ref().is_none_or(Word::may_have_reigned)) {
                 (known.reign, known.stuck_at) = (Reign::Unbegun, None);
             }
             by_edges.has_run_on &= known.has_failed_to_commit;

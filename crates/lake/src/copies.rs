@@ -67,20 +67,28 @@ impl Lake {
         whole: &mut WholeCopy,
     ) -> Result<()> {
         let store = |TableRows { first, changes, .. }| {
-            let record = Record {
-                app: Some(app),
-                changes: Changes(changes.into()),
-                cause: Some(Cause::Copy),
-                ..self.record_after(copy, copy.position().epoch, Event::Write)
-            };
-            let part = Part { record, name: copy.name.clone(), first_sequence: first };
-            self.store_part(part)
+            self.store_copied_rows(copy, Some(app), first, Changes(changes.into()))
         };
         let stores = Vec::from_iter(batches.drain(..).map(store));
         let mut receipts = stream::iter(stores).buffered(PARTS_AT_ONCE);
-        while let Some(receipt) = receipts.try_next().await? {
-            whole.parts.extend(receipt.part);
+        while let Some(part) = receipts.try_next().await? {
+            whole.parts.extend(part);
         }
         Ok(())
+    }
+
+    /// Stores a part of the record that is to follow this state of a copy. It has one table's rows, in
+    /// order of key, and `first` rows come before them.
+    pub async fn store_copied_rows(
+        &self,
+        copy: &Database,
+        app: Option<AppId>,
+        first: u32,
+        changes: Changes,
+    ) -> Result<Option<bytes::Bytes>> {
+        let next = self.record_after(copy, copy.position().epoch, Event::Write);
+        let record = Record { app, changes, cause: Some(Cause::Copy), ..next };
+        let part = Part { record, name: copy.name.clone(), first_sequence: first };
+        Ok(self.store_part(part).await?.part)
     }
 }

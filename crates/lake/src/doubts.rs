@@ -1,127 +1,145 @@
 //! Looks up in the databases' logs the records that ingest could not tell from memory.
+//!
+//! After a lake node has restarted, every group may ship records again to every shard, and all of them lie
+//! in the same few files. So one task takes all the receipts that wait, and reads each shard's log once for
+//! them. The more that wait, the less each costs, and nothing else ever reads for them.
 
 use crate::files::{Columns, log};
-use crate::manifest::Lane;
-use crate::objects::Outcome;
+use crate::layout::Envelope;
+use crate::manifest::{Head, Lane};
+use crate::objects::{Fault, Outcome};
 use crate::protocol::Claim;
 use crate::read::database::{STORED_ROW, stored_rows};
 use crate::read::plan::Target;
 use crate::read::scan::read;
 use crate::read::source::{Values, Want};
-use crate::{Cut, Lake, LoggedRecord, Rows};
-use futures::TryStreamExt;
+use crate::{ALL_DATABASES, Cut, Focus, Lake, Rows};
+use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use tidewater_model::lineage::Link;
 use tidewater_model::shipping::Receipt;
-use tidewater_model::{DbId, ShardId, Timestamp};
-use tokio::sync::Semaphore;
+use tidewater_model::{Code, DbId, Error, Lsn, ShardId, Timestamp};
+use tidewater_net::Responder;
+use tokio::sync::mpsc;
 
-type Claims = BTreeMap<DbId, Claim>;
+/// Past this many, a shipment is put off.
+pub(crate) const MOST_WAITING: usize = 1 << 16;
+/// Each takes a thread, and the others are left to ingest.
+const SHARDS_AT_ONCE: usize = 4;
 
-/// After a lake node or a leader has changed, every group may ship records again to every shard, and
-/// each look-up reads the same fresh files. All at once, they flood the store, and no commit gets through.
-const LOOK_UPS_AT_ONCE: usize = 8;
+type Place = (DbId, Lsn);
+/// The records that the lake has in some places.
+type Held = FxHashMap<Place, Link>;
 
-/// A node's turns at looking up. One that waits holds only its claims, and is dropped if its edge gives up.
-pub(crate) struct LookUps(Semaphore);
+/// A receipt that lacks the word on some records.
+pub(crate) struct Unsettled {
+    pub caller: Responder,
+    pub receipt: Receipt,
+    pub doubts: Vec<Claim>,
+}
 
-impl Default for LookUps {
-    fn default() -> Self {
-        Self(Semaphore::new(LOOK_UPS_AT_ONCE))
+fn place_of(claim: &Claim) -> Place {
+    (claim.db, claim.lsn())
+}
+
+/// Retention has left nothing to compare an older record with, nor any read that it affects.
+fn can_be_compared(claim: &Claim, head: &Head) -> bool {
+    claim.link.time > head.horizon.time
+}
+
+pub(crate) async fn run(lake: Lake, mut queue: mpsc::Receiver<Unsettled>) {
+    let mut waiting = Vec::new();
+    while queue.recv_many(&mut waiting, MOST_WAITING).await > 0 {
+        waiting.retain(|it| !it.caller.is_abandoned());
+        let mut batches = vec![std::mem::take(&mut waiting)];
+        while let Some(mut batch) = batches.pop() {
+            match lake.look_up(&batch).await {
+                Ok((head, held)) => batch.into_iter().for_each(|it| it.settle(&head, &held)),
+                // A damaged file must hold up only those that need it.
+                Err(fault) if fault.is_damage() && batch.len() > 1 => {
+                    batches.extend([batch.split_off(batch.len() / 2), batch]);
+                }
+                Err(fault) => batch.into_iter().for_each(|it| it.refuse(fault.clone())),
+            }
+        }
     }
 }
 
-impl LookUps {
-    /// Runs `look_up` in its turn, unless its caller has gone by then.
-    pub async fn in_turn<T>(
-        &self,
-        has_gone: impl FnOnce() -> bool,
-        look_up: impl Future<Output = T>,
-    ) -> Option<T> {
-        let _turn = self.0.acquire().await;
-        if has_gone() { None } else { Some(look_up.await) }
+impl Unsettled {
+    fn settle(self, head: &Head, held: &Held) {
+        let Self { caller, mut receipt, doubts } = self;
+        for claim in doubts {
+            let is_held = held.get(&place_of(&claim)).is_some_and(|link| claim.is(*link));
+            claim.settle(is_held || !can_be_compared(&claim, head), &mut receipt);
+        }
+        caller.reply(&Ok::<_, Error>(receipt));
+    }
+
+    fn refuse(self, fault: Fault) {
+        self.caller.reply(&Err::<Receipt, _>(Error::from(fault)));
     }
 }
 
 impl Lake {
-    pub(crate) async fn settle(
-        &self,
-        mut receipt: Receipt,
-        doubts: Vec<Claim>,
-    ) -> Outcome<Receipt> {
-        metrics::counter!("tidewater_lake_doubted_records_total").increment(doubts.len() as u64);
-        let head = self.objects.newest().await?;
-        let mut by_shard = BTreeMap::<ShardId, Claims>::new();
-        // Retention has left nothing to compare an older record with, nor any read that it affects.
-        for claim in doubts.iter().filter(|claim| claim.link.time > head.horizon.time) {
-            let shard = claim.db.shard(head.shards.len() as u32);
-            by_shard.entry(shard).or_default().insert(claim.db, *claim);
+    pub(crate) fn settle(&self, unsettled: Unsettled) {
+        let doubts = unsettled.doubts.len() as u64;
+        metrics::counter!("tidewater_lake_doubted_records_total").increment(doubts);
+        if let Err(refused) = self.unsettled.try_send(unsettled) {
+            let busy = Code::NotYet.error("this lake node is busy: ship again shortly");
+            refused.into_inner().refuse(busy.into());
         }
-        let mut missing = Claims::new();
-        for (shard, mut claims) in by_shard {
-            let since = |claim: &Claim| match claim.is_adoption {
-                true => claim.follows,
-                false => claim.link.time,
-            };
-            let after = claims.values().map(since).min().map(|time| Timestamp(time.0 - 1));
-            let after_time = after.max(Some(head.horizon.time));
-            let until = claims.values().map(|claim| claim.link.time).max();
-            let cut = Cut { time: until, ..Cut::at(head.snapshot) };
-            let is_same = |claim: &Claim, record: &LoggedRecord| claim.is(record.link());
-            self.strike(shard, cut, after_time, &mut claims, is_same).await?;
-            missing.append(&mut claims);
-        }
-        doubts
-            .iter()
-            .for_each(|claim| claim.settle(!missing.contains_key(&claim.db), &mut receipt));
-        Ok(receipt)
     }
 
-    /// Removes each claim that a record of its database, between two times, `answers`.
-    async fn strike(
-        &self,
-        shard: ShardId,
-        cut: Cut,
-        after_time: Option<Timestamp>,
-        claims: &mut Claims,
-        answers: impl Fn(&Claim, &LoggedRecord) -> bool,
-    ) -> Outcome<()> {
-        let (Some(first), Some(last)) = (claims.keys().next(), claims.keys().next_back()) else {
-            return Ok(());
+    async fn look_up(&self, batch: &[Unsettled]) -> Outcome<(Arc<Head>, Held)> {
+        let head = self.objects.newest().await?;
+        let mut by_shard = BTreeMap::<ShardId, Vec<Claim>>::new();
+        for claim in batch.iter().flat_map(|it| &it.doubts).filter(|it| can_be_compared(it, &head))
+        {
+            by_shard.entry(claim.db.shard(head.shard_count())).or_default().push(*claim);
+        }
+        let of_shard = |(shard, claims)| {
+            let reading = self.clone().held_in(head.clone(), shard, claims);
+            self.on_own_thread(tidewater_store::first_in_line(reading))
         };
-        let rows = Rows::Changes { after_snapshot: None, after_time };
-        let target = Target { shard, lane: Lane::Log, cut, rows, databases: *first..=*last };
-        let envelope = [&STORED_ROW[..], &[crate::layout::Envelope::DbId]].concat();
-        let mut batches = read(self.objects.clone(), Want::new(target, &envelope, Values::Encoded));
+        let reads = stream::iter(Vec::from_iter(by_shard.into_iter().map(of_shard)));
+        let held = reads.buffer_unordered(SHARDS_AT_ONCE).try_concat().await?;
+        Ok((head, held))
+    }
+
+    /// The records in the claims' places, as far as they are of the claims' times.
+    async fn held_in(self, head: Arc<Head>, shard: ShardId, claims: Vec<Claim>) -> Outcome<Held> {
+        metrics::counter!("tidewater_lake_look_ups_total").increment(1);
+        let since = |claim: &Claim| if claim.is_adoption { claim.follows } else { claim.link.time };
+        let after = claims.iter().map(since).min().map(|time| Timestamp(time.0 - 1));
+        let rows =
+            Rows::Changes { after_snapshot: None, after_time: after.max(Some(head.horizon.time)) };
+        let until = claims.iter().map(|claim| claim.link.time).max();
+        let cut = Cut { time: until, ..Cut::at(head.snapshot) };
+        let focus = Focus::on(claims.iter().map(|claim| claim.db));
+        let databases = focus.extent().unwrap_or(ALL_DATABASES);
+        let target = Target { shard, lane: Lane::Log, cut, rows, databases };
+        let envelope = [&STORED_ROW[..], &[Envelope::DbId]].concat();
+        let want = Want {
+            focus,
+            rowids: Some([log::POSITION_ROW..=log::POSITION_ROW].into()),
+            columns: Some(log::EVENT_COLUMNS.into()),
+            ..Want::new(target, &envelope, Values::Encoded)
+        };
+        let places = FxHashSet::from_iter(claims.iter().map(place_of));
+        let (mut batches, mut held) = (read(self.objects.clone(), want), Held::default());
         while let Some(batch) = batches.try_next().await? {
-            for (db, row) in batch.databases().iter().copied().map(DbId).zip(stored_rows(&batch)) {
-                let claim = claims.get(&db).filter(|_| row.rowid == log::POSITION_ROW);
-                if let Some(claim) = claim
-                    && answers(claim, &row.logged_record()?)
-                {
-                    claims.remove(&db);
+            let rows = batch.databases().iter().zip(batch.longs(Envelope::Lsn)).enumerate();
+            for (row, place) in rows.map(|(row, (db, lsn))| (row, (DbId(*db), Lsn(*lsn as u64)))) {
+                if places.contains(&place) {
+                    held.insert(
+                        place,
+                        stored_rows(&batch.slice(row, 1))[0].logged_record()?.link(),
+                    );
                 }
             }
         }
-        Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use std::cell::Cell;
-
-    #[tokio::test]
-    async fn a_flood_of_look_ups_runs_few_at_once_and_none_for_a_caller_that_has_gone() {
-        let (look_ups, running, most) = (LookUps::default(), Cell::new(0), Cell::new(0));
-        let look_up = async || {
-            running.update(|count| count + 1);
-            most.update(|most| running.get().max(most));
-            tokio::task::yield_now().await;
-            running.update(|count| count - 1);
-        };
-        let flood = (0..100).map(|number| look_ups.in_turn(move || number % 2 == 1, look_up()));
-        let done = futures::future::join_all(flood).await.into_iter().flatten().count();
-        assert_eq!((done, most.get()), (50, LOOK_UPS_AT_ONCE));
+        Ok(held)
     }
 }

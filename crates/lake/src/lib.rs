@@ -9,12 +9,14 @@ mod canvass;
 mod compact;
 mod copies;
 mod damage;
+mod disk_cache;
 mod doubts;
 mod erased;
 mod files;
 mod finalize;
 mod idle;
 mod inherited;
+mod kept_id;
 mod keys;
 pub mod layout;
 mod leases;
@@ -24,6 +26,7 @@ mod newest;
 mod node;
 mod objects;
 mod options;
+mod originals;
 mod parity;
 mod parts;
 pub mod protocol;
@@ -49,7 +52,7 @@ pub use read::{
     Horizon, LiveRows, LoggedRecord, OwnSchemaRecord, Picked, RowGroup, Rows, Scan, Standing,
     Status, StoredRow, ValueRange, View,
 };
-pub use read::{Finding, Found, Window};
+pub use read::{COUNT_COLUMN, Finding, Found, Undecoded, Window, once_each};
 
 use object_store::ObjectStore;
 use objects::{Objects, Outcome};
@@ -69,7 +72,7 @@ pub struct Lake {
     options: Arc<Options>,
     compactor: Arc<compact::Compactor>,
     lost_parts: Arc<parts::LostParts>,
-    look_ups: Arc<doubts::LookUps>,
+    unsettled: tokio::sync::mpsc::Sender<doubts::Unsettled>,
     inherited: Arc<inherited::Findings>,
     stands_aside: Arc<AtomicBool>,
     region_of: Arc<std::sync::OnceLock<stale::RegionOf>>,
@@ -89,15 +92,20 @@ pub fn start(net: Net, store: Arc<dyn ObjectStore>) -> Lake {
 
 pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> Lake {
     let calls = net.serve_all(&[Service::Ship, Service::Lake]);
+    net.serve_in_parts(Service::Shipments, Service::Ship);
     let mut objects = Objects::new(store, options.config.cache.as_u64(), net.cluster());
+    let disk_bytes = options.config.disk_cache.as_u64();
+    objects.cache.disk =
+        options.folder.clone().and_then(|it| disk_cache::DiskCache::new(it, disk_bytes));
     objects.canvass = Some(canvass::Canvass::new(net.clone(), options.folder.as_deref()));
+    let (unsettled, to_settle) = tokio::sync::mpsc::channel(doubts::MOST_WAITING);
     let lake = Lake {
         objects: Arc::new(objects),
         net,
         options: Arc::new(options),
         compactor: Arc::default(),
         lost_parts: Arc::default(),
-        look_ups: Arc::default(),
+        unsettled,
         inherited: Arc::default(),
         stands_aside: Arc::default(),
         region_of: Arc::default(),
@@ -106,6 +114,7 @@ pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> La
         stopped: CancellationToken::new(),
     };
     lake.spawn(node::run(lake.clone(), calls));
+    lake.spawn(doubts::run(lake.clone(), to_settle));
     if lake.options.automatic {
         lake.spawn(compact::run(lake.clone()));
     }

@@ -10,11 +10,13 @@ use tidewater_model::ShardId;
 pub(crate) struct Needed {
     pub files: Vec<File>,
     pub manifests: Vec<ObjectId>,
+    /// They need not exist.
+    spares: Vec<ObjectId>,
 }
 
 impl Needed {
     pub fn ids(self) -> impl Iterator<Item = ObjectId> {
-        self.files.into_iter().map(|file| file.id).chain(self.manifests)
+        self.files.into_iter().map(|file| file.id).chain(self.manifests).chain(self.spares)
     }
 }
 
@@ -60,5 +62,6 @@ async fn list(
         files.extend(archive.files().chain(recent.files()).cloned());
         manifests.extend(id);
     }
-    Ok(Needed { files, manifests })
+    let spares = manifest.shared_files().map(|it| it.file.id.spare()).collect();
+    Ok(Needed { files, manifests, spares })
 }

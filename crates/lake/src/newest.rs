@@ -74,7 +74,8 @@ impl Lake {
                 let message = match is_stuck {
                     true => {
                         "the store takes no commit, and the lake nodes can't show that it has the newest \
-                             snapshot: let it take puts again, start every lake node, or ask for a snapshot or a time"
+                             snapshot: let it take puts again, start any lake node that is down, or ask for a \
+                             snapshot or a time"
                     }
                     false => {
                         "the lake node that commits is not answering, and no other has taken over, so \

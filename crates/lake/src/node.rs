@@ -1,6 +1,7 @@
 //! The shell around [`protocol::Node`]: it feeds it calls and time, and does its I/O.
 
 use crate::canvass::{Reign, ask_edges};
+use crate::doubts::Unsettled;
 use crate::files::{Columns, bundle, encode_fresh, log};
 use crate::idle::Idle;
 use crate::inherited::Held;
@@ -30,7 +31,7 @@ use tidewater_model::shipping::Shipment;
 use tidewater_model::updates::Since;
 use tidewater_model::{DbId, Error, NodeId, ShardId, SnapshotId};
 use tidewater_net::{Incoming, Responder, Service};
-use tidewater_store::Limit;
+use tidewater_store::{Limit, first_in_line};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
@@ -102,6 +103,9 @@ pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
                 Output::Receipt(caller, receipt) => caller.reply(&receipt),
                 Output::Answer(caller, bulletin) => caller.reply(&bulletin),
                 Output::Beat(to) => lake.net.send(to, Service::Lake, &Call::Beat),
+                Output::Settle { caller, receipt, doubts } => {
+                    lake.settle(Unsettled { caller, receipt, doubts });
+                }
                 request => drop(tasks.spawn(lake.clone().carry_out(request, may_found))),
             }
         }
@@ -221,14 +225,6 @@ impl Lake {
 
     async fn carry_out(self, request: Output<Responder>, may_found: bool) -> Input<Responder> {
         match request {
-            Output::Settle { caller, receipt, doubts } => {
-                let settle = self.settle(receipt, doubts);
-                if let Some(outcome) = self.look_ups.in_turn(|| caller.is_abandoned(), settle).await
-                {
-                    caller.reply(&outcome.map_err(Error::from));
-                }
-                Input::Tick
-            }
             Output::Offer { to, number, mut offer } => {
                 if !self.are_still_stored(&offer.batches).await {
                     offer.batches.clear();
@@ -267,7 +263,7 @@ impl Lake {
                 Input::HeadPut(put.flatten())
             }
             Output::Load(shard) => {
-                let loaded = logged("load a shard", self.load(shard).await);
+                let loaded = logged("load a shard", first_in_line(self.load(shard)).await);
                 if let Some(Checkpoint { databases, .. }) = &loaded {
                     tracing::info!(%shard, databases = databases.len(), "ingesting a shard");
                 }
@@ -277,7 +273,9 @@ impl Lake {
                 Input::Written(id, logged("write a file", self.write(id, files).await))
             }
             Output::TryPut => Input::TriedPut(self.try_put().await),
-            Output::Receipt(..) | Output::Answer(..) | Output::Beat(_) => Input::Tick,
+            Output::Receipt(..) | Output::Answer(..) | Output::Beat(_) | Output::Settle { .. } => {
+                Input::Tick
+            }
         }
     }
 
@@ -330,7 +328,7 @@ impl Lake {
         let envelope = [&STORED_ROW[..], &[Envelope::DbName]].concat();
         let want = Want::new(target, &envelope, Values::Encoded);
         let mut batches = read(self.objects.clone(), Want { purpose: Purpose::Compact, ..want });
-        let reading = self.on_own_thread(async move {
+        let reading = self.on_own_thread(first_in_line(async move {
             let mut databases = Vec::new();
             while let Some(batch) = batches.try_next().await? {
                 let (ids, names) = (batch.databases(), batch.names());
@@ -341,7 +339,7 @@ impl Lake {
                 }
             }
             Ok(databases)
-        });
+        }));
         let databases: Vec<_> = reading.await?;
         Ok(Checkpoint { snapshot: head.snapshot, mark, databases, deleted })
     }
@@ -362,7 +360,9 @@ impl Lake {
         };
         let (written, bytes) =
             bundle(try_join_all(Vec::from_iter(files.into_iter().map(encode))).await?);
-        self.objects.put(&written[0].fresh.file.id.path(Some(first), Kind::Parquet), bytes).await?;
+        let path = written[0].fresh.file.id.path(Some(first), Kind::Parquet);
+        self.objects.put(&path, bytes.clone()).await?;
+        written.iter().for_each(|it| self.objects.cache.originals.keep(&it.fresh.file, &bytes));
         Ok(written)
     }
 }

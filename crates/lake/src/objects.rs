@@ -341,6 +341,7 @@ impl Objects {
         if self.check_owner(&head).is_ok() {
             self.canvass.iter().for_each(|it| it.saw(&head));
             self.note(&head);
+            self.cache.disk.iter().for_each(|disk| disk.note_head_read());
         }
         Ok(Some((head, tag.ok_or_else(|| Fault::unreadable(&path, "it has no ETag"))?)))
     }
@@ -556,14 +557,18 @@ pub(crate) struct Missed(Vec<Path>);
 impl Missed {
     const MOST: usize = 100;
 
-    /// The `head` to plan from next. An object that a newer `head` still names is really lost.
+    /// The `head` to plan from next. An object that a newer `head` still names is really lost. Once it is
+    /// listed as that, one more try may find its spare.
     pub async fn replan(&mut self, objects: &Objects, fault: Fault) -> Outcome<Arc<Head>> {
         match fault {
-            Fault::Gone(path) if self.0.contains(&path) => {
+            Fault::Gone(path) if self.0.iter().filter(|it| **it == path).count() > 1 => {
                 Err(objects.damage.note_missing(&path).into())
             }
             Fault::Gone(path) if self.0.len() < Self::MOST => {
                 metrics::counter!("tidewater_lake_replans_total").increment(1);
+                if self.0.contains(&path) {
+                    objects.damage.note_missing(&path);
+                }
                 self.0.push(path);
                 objects.newest().await
             }

@@ -16,7 +16,7 @@ pub struct Options {
     pub follows: Option<Net>,
     /// Without it, a group of 0.2.0 or earlier is taken to be in step with the store.
     pub find_gap: Option<FindGap>,
-    /// Where the node keeps the highest snapshot id that it knows, across restarts.
+    /// Where the node keeps the highest snapshot id that it knows, across restarts, and its cache on disk.
     pub folder: Option<PathBuf>,
     pub clock: Arc<dyn Fn() -> Timestamp + Send + Sync>,
     /// How long a read waits for history to be complete.

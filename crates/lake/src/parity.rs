@@ -5,6 +5,7 @@
 //! mends any damage within one eighth. The object stays as it is, and is still listed as damaged.
 
 use crate::damage::Piece;
+use crate::manifest::{Kind, ObjectId};
 use crate::objects::{Objects, Outcome};
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
@@ -63,9 +64,30 @@ fn mend(stored: &[u8], (start, file_bytes): (u64, usize), piece: &Piece) -> Opti
     })
 }
 
+fn spare_path(path: &Path) -> Option<Path> {
+    let spare = ObjectId::from_path(path)?.spare().path(None, Kind::Parquet);
+    Some(path.parent()?.join(spare.filename()?))
+}
+
 impl Objects {
-    /// As [`Objects::pieces`], for the file that lies at this range of the object.
+    /// As [`Objects::pieces`], for the file that lies at this range of the object. If parity is no help, it
+    /// tries the file's [spare](crate::compact::spares). The object is listed as damaged or missing all the same.
     pub async fn mended_pieces(
+        &self,
+        path: &Path,
+        file: Range<u64>,
+        pieces: Vec<Piece>,
+    ) -> Outcome<Vec<Bytes>> {
+        match self.pieces_by_parity(path, file.clone(), pieces.clone()).await {
+            Err(fault) if self.is_damaged_or_lost(&fault) => {
+                let spare = spare_path(path).filter(|_| file.start == 0).ok_or(fault.clone())?;
+                self.pieces_by_parity(&spare, file, pieces).await.or(Err(fault))
+            }
+            read => read,
+        }
+    }
+
+    async fn pieces_by_parity(
         &self,
         path: &Path,
         file: Range<u64>,

@@ -3,40 +3,43 @@
 //! An id that only the committer knows is lost with it, if the store is put back too. So the committer announces each
 //! commit to the other lake nodes, and tells a client of it only once one of them has it. If none answers, it goes on alone
 //! after [`HEARING_TIME`]. By then each of them has read a commit that was not announced to it, or knows that it has missed
-//! some time. Every node also keeps the highest id in a file, for when all of them restart.
+//! some time. Every node also keeps the highest id in a [file](crate::kept_id), for when all of them restart. One that has
+//! lost that file may have been the only witness, so it counts as silent until it learns of a later id.
 
 use crate::Lake;
-use crate::canvass::{Canvass, Word, answer_time};
+use crate::canvass::{Canvass, answer_time};
+use crate::kept_id::KeptId;
 use crate::manifest::Head;
 use crate::newest::HEARING_TIME;
 use crate::node::Call;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
 use tidewater_model::SnapshotId;
 use tidewater_model::updates::Since;
 use tidewater_net::Service;
 use tokio::time::Instant;
 
-/// In the node's folder. It holds the id, and then the same with each bit flipped.
-const FILE: &str = "snapshot";
-
 /// What one node can say of the ids that may have been given out.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Testimony {
-    /// The highest that it has committed, been told of, or given out, also before it started.
+    /// The highest that it has committed, been told of, or given out, also before it started. Zero if it
+    /// can't say.
     pub highest: SnapshotId,
     /// The last that its committer announced to this node, if the node has kept reading `head` since.
     pub announced: Option<SnapshotId>,
 }
 
+impl Testimony {
+    pub fn is_blank(self) -> bool {
+        self.highest == SnapshotId(0)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Witness {
     pub testimony: Testimony,
-    file: Option<Arc<File>>,
+    file: Option<KeptId>,
     /// The last of this node's commits that another has acknowledged.
     shared: SnapshotId,
     /// Since when none has acknowledged any.
@@ -44,32 +47,17 @@ pub(crate) struct Witness {
 }
 
 impl Witness {
-    /// A file that is missing or damaged counts as empty, since a lake node may lose its disk.
     pub fn open(folder: Option<&Path>) -> Self {
-        let open = |it: &Path| {
-            File::options().read(true).write(true).create(true).truncate(false).open(it.join(FILE))
-        };
-        let file = folder.and_then(|it| open(it).ok()).map(Arc::new);
-        let read = |at| {
-            let mut bytes = [0; 8];
-            file.as_ref()?.read_exact_at(&mut bytes, at).ok().map(|()| u64::from_le_bytes(bytes))
-        };
-        let highest = SnapshotId(read(0).filter(|id| read(8) == Some(!id)).unwrap_or_default());
+        let file = folder.and_then(KeptId::open);
+        let highest = file.as_ref().and_then(KeptId::read).unwrap_or_default();
         Self { testimony: Testimony { highest, announced: None }, file, ..Self::default() }
     }
 
-    /// The id outlasts the process at once. Nothing waits for it to reach the disk, as another node has it too.
+    /// The id must be at least any that this node has forgotten.
     pub fn keep(&mut self, id: SnapshotId) {
-        if id <= self.testimony.highest {
-            return;
-        }
-        self.testimony.highest = id;
-        let Some(file) = &self.file else { return };
-        let written = file.write_all_at([id.0, !id.0].map(u64::to_le_bytes).as_flattened(), 0);
-        // A sync that is under way holds the other reference.
-        if written.is_ok() && Arc::strong_count(file) == 1 {
-            let file = file.clone();
-            tokio::task::spawn_blocking(move || drop(file.sync_data()));
+        if id > self.testimony.highest {
+            self.testimony.highest = id;
+            self.file.iter().for_each(|file| file.write(id));
         }
     }
 
@@ -114,9 +102,10 @@ impl Lake {
     pub(crate) async fn none_is_higher(&self, canvass: &Canvass, head: &Head) -> bool {
         let nodes = Vec::from_iter(canvass.others().into_iter().chain([self.net.me()]));
         let words = futures::future::join_all(nodes.iter().map(|it| canvass.ask(*it))).await;
-        let silent =
-            Vec::from_iter(nodes.iter().zip(&words).filter(|it| it.1.is_none()).map(|it| *it.0));
-        let testimonies = words.iter().flatten().filter_map(Word::testimony);
+        let answers = nodes.iter().zip(&words);
+        let silent = answers.filter(|it| !it.1.as_ref().is_some_and(|word| word.remembers()));
+        let silent = Vec::from_iter(silent.map(|it| *it.0));
+        let testimonies = words.iter().flatten().filter_map(|word| word.testimony());
         let mut all = testimonies.chain([canvass.testimony()]);
         let mut heard = words.iter().flatten().map(|it| it.heard.snapshot);
         // The committer's witness may be any other node.
@@ -127,15 +116,4 @@ impl Lake {
             && heard.all(|it| it <= head.snapshot)
             && all.all(|it| it.highest <= head.snapshot)
     }
-}
-
-#[tokio::test]
-async fn the_highest_id_outlasts_a_restart_unless_its_file_is_damaged() {
-    let folder = tempfile::tempdir().unwrap();
-    let open = || Witness::open(Some(folder.path()));
-    let mut witness = open();
-    [13, 12].into_iter().for_each(|id| witness.note_announced(SnapshotId(id)));
-    assert_eq!((open().testimony.highest, open().testimony.announced), (SnapshotId(13), None));
-    witness.file.unwrap().write_all_at(&[7], 3).unwrap();
-    assert_eq!(open().testimony.highest, SnapshotId(0));
 }

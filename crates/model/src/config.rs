@@ -92,6 +92,8 @@ pub struct EdgeConfig {
     pub idempotency_key_seconds: u32,
     /// How long a member may stay down before a spare replaces it.
     pub replace_after_seconds: u64,
+    /// After this long with no write, a database is not swept for a release that bears on none of its rows.
+    pub dormant_seconds: u64,
     /// The most threads that may serve requests, or one for each core. They wake as the load needs.
     pub threads: Option<u16>,
 }
@@ -111,6 +113,7 @@ impl Default for EdgeConfig {
             query_memory: ByteSize::gib(1),
             idempotency_key_seconds: limits::IDEMPOTENCY_KEY_LIFE.as_secs() as u32,
             replace_after_seconds: 60,
+            dormant_seconds: 3600,
             threads: None,
         }
     }
@@ -127,6 +130,9 @@ pub struct LakeConfig {
     /// How long a file stays once compaction has replaced it, and so how long a backup may take.
     pub grace_seconds: u64,
     pub cache: ByteSize,
+    /// How much of large files a node may keep on its own disk.
+    #[serde(skip_serializing_if = "is_usual_disk_cache")]
+    pub disk_cache: ByteSize,
     /// The memory that all queries, reads of the past and replies on one node share.
     pub query_memory: ByteSize,
     /// Every object is read and checked once in this time.
@@ -141,6 +147,12 @@ impl LakeConfig {
     pub fn erase_time(&self) -> Duration {
         Duration::from_secs(self.erase_seconds.get().into())
     }
+}
+
+const DISK_CACHE: ByteSize = ByteSize::gib(64);
+
+fn is_usual_disk_cache(size: &ByteSize) -> bool {
+    *size == DISK_CACHE
 }
 
 const WEEK_SECONDS: NonZeroU32 = NonZeroU32::new(7 * 24 * 60 * 60).expect("not zero");
@@ -201,6 +213,7 @@ impl Default for LakeConfig {
             shards: 8,
             grace_seconds: 90 * 60,
             cache: ByteSize::gib(1),
+            disk_cache: DISK_CACHE,
             query_memory: ByteSize::gib(2),
             scrub_seconds: WEEK_SECONDS,
             erase_seconds: WEEK_SECONDS,

@@ -111,6 +111,20 @@ pub enum GroupCall {
     SkipPast(Since<4, (DbId, Lsn)>),
     /// Replies `Done` once the group has logged that every database under a reused name has its floor.
     FloorsAreSet(Since<4, ()>),
+    /// Replies `Filled` while the copy lacks pages. It replies `Done` once all are in its place, by one record.
+    Fill(Since<4, Fill>),
+}
+
+/// Some of the pages that a copy is to have, which are more than it was made with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fill {
+    pub db: DbId,
+    /// How many there are in all.
+    pub count: u32,
+    /// They are taken only if they are the first, or follow on from those that the home has.
+    pub first: u32,
+    pub pages: Bytes,
+    pub own_schema: Option<Arc<crate::schema::Schema>>,
 }
 
 /// What a database's new token must say.
@@ -147,6 +161,8 @@ pub enum GroupReply {
     Followed(Followed),
     /// The LSN of the record that deleted the database.
     Deleted(Since<4, Lsn>),
+    /// How many of a copy's pages the home has.
+    Filled(Since<4, u32>),
 }
 
 /// What becomes of the copy of a database that was sealed for a group that is lost for good.
@@ -216,6 +232,18 @@ pub enum Refusal {
 /// A group's answer about a database that it neither has nor has seen leave.
 pub fn absent() -> Error {
     crate::Code::NotFound.error("the database does not exist")
+}
+
+const OVERLOADED: &str =
+    "this database's home is overloaded, and did not run this request: try again shortly";
+
+/// A leader's answer to a call that has passed its deadline in the queue. Its key was not looked up.
+pub fn overloaded() -> Error {
+    crate::Code::Unavailable.error(OVERLOADED)
+}
+
+pub fn is_overloaded(error: &Error) -> bool {
+    error.message == OVERLOADED
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -329,9 +357,19 @@ pub struct AppStatus {
     /// How many of the failures of a version with a stage came after its rollout was last resumed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub newly_failed: Option<Since<3, u64>>,
+    /// How many dormant databases stay at each version, as they have no row that their upgrade bears on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spared: Option<Since<4, BTreeMap<Version, u64>>>,
 }
 
 impl AppStatus {
+    /// How many of the databases at a version the sweep has spared. One that has moved away is still listed for a while.
+    pub fn spared_at(&self, version: Version) -> u64 {
+        let spared = self.spared.as_ref().and_then(|it| it.get(&version).copied());
+        let here = self.databases_by_version.iter().find(|it| it.0 == version).map(|it| it.1);
+        spared.min(here).unwrap_or_default()
+    }
+
     pub fn revision(&self) -> Revision {
         (self.newest, self.rollout.as_ref().map(|it| it.changed_at).unwrap_or_default())
     }

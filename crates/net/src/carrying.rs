@@ -81,9 +81,9 @@ async fn write(
 async fn until_wanted(net: &Net, connection: &Connection) -> Arc<Port> {
     let may_be_edge = net.config().node(connection.peer).is_none_or(|it| it.role == Role::Edge);
     if may_be_edge && matches!(connection.traffic, Traffic::Fast | Traffic::Thread(_)) {
-        let mut port = net.0.port.subscribe();
-        let found = port.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
-        return found.expect("the net is the sender");
+        let mut ports = net.0.ports.subscribe();
+        let found = ports.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
+        return found.expect("the net is the sender").of(connection.traffic).clone();
     }
     std::future::pending().await
 }

@@ -387,8 +387,7 @@ impl Connection {
         // A node that is stopping leads no group, and can't make another connection.
         let is_clients = service.may_overflow() && kind != Kind::Message && !state.refuses_calls;
         let room = match self.traffic {
-            Traffic::Fast if is_clients => CLIENT_BYTES - state.client_bytes,
-            Traffic::Thread(_) if is_clients => CLIENT_BYTES,
+            Traffic::Fast | Traffic::Thread(_) if is_clients => CLIENT_BYTES - state.client_bytes,
             _ => usize::MAX,
         };
         let size = self.queue(state, kind, |it| Frame::append(&mut it.buffer, room, head, body))?;
@@ -565,7 +564,8 @@ impl Connection {
                     }
                     _ => Responder::none(),
                 };
-                return net.deliver(Incoming { from: self.peer, service, body, responder });
+                return net
+                    .deliver(Incoming { from: self.peer, service, body, responder }, self.traffic);
             }
             Kind::Parcel => {
                 net.take_parcel(self.peer, &body);

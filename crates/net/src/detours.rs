@@ -63,7 +63,8 @@ impl Net {
     /// The kind of connection that carries a service's calls to a node now.
     pub(crate) fn way_to(&self, to: NodeId, service: Service) -> Traffic {
         let detour =
-            matches!(service, Service::Group | Service::Node).then(|| self.open_detour(to));
+            matches!(service, Service::Group | Service::Groups | Service::Names | Service::Node)
+                .then(|| self.open_detour(to));
         detour.flatten().unwrap_or_else(|| service.traffic())
     }
 

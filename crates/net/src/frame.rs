@@ -53,6 +53,12 @@ pub enum Service {
     Recall,
     /// Reads of the copies that sync clients download.
     Sync,
+    /// The same calls to several groups that one edge leads. This and those below wait for cluster version 4.
+    Groups,
+    /// Asks the edge that keeps some names where their databases are.
+    Names,
+    /// The shipments of several groups, for one lake node.
+    Shipments,
 }
 
 /// Large transfers get connections of their own, so that they never queue ahead of a commit.
@@ -62,7 +68,7 @@ pub(crate) enum Traffic {
     Bulk,
     /// As `Bulk`, and its bytes are moved by a thread that serves no requests.
     Copy,
-    /// As `Fast`, for the calls of one of 0.4.1's further serving threads.
+    /// As `Fast`, for one of an edge's further serving threads: see [`Lane`](crate::Lane).
     Thread(u16),
     /// As `Copy`, for the clients' requests and replies that their own connection has no room for.
     Overflow,
@@ -90,7 +96,7 @@ impl Traffic {
 impl Service {
     /// Whether clients decide how large its calls and replies are. Such calls keep no order.
     pub(crate) fn may_overflow(self) -> bool {
-        matches!(self, Self::Group | Self::Past | Self::Recall | Self::Sync)
+        matches!(self, Self::Group | Self::Groups | Self::Past | Self::Recall | Self::Sync)
     }
 
     pub(crate) fn traffic(self) -> Traffic {
@@ -98,7 +104,7 @@ impl Service {
             Self::Copy => Traffic::Copy,
             Self::Probe => Traffic::Probe,
             Self::LossNotes => Traffic::LossNotes,
-            Self::Ship | Self::Query => Traffic::Bulk,
+            Self::Ship | Self::Shipments | Self::Query => Traffic::Bulk,
             _ => Traffic::Fast,
         }
     }

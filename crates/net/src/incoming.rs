@@ -2,6 +2,7 @@
 
 use crate::connection::Connection;
 use crate::frame::{self, Kind};
+use crate::together::Whole;
 use crate::upkeep::TICK;
 use crate::{CallError, LARGE_REPLY_BYTES, LEASE, Service};
 use bytes::Bytes;
@@ -52,6 +53,8 @@ type LocalWaiter = oneshot::Sender<Result<LocalReply, CallError>>;
 enum Caller {
     Local(LocalWaiter, TypeId),
     Remote(Arc<Connection>, Service, u64),
+    /// With its place among the calls that came together.
+    Part(Arc<Whole>, usize),
 }
 
 impl Responder {
@@ -67,6 +70,10 @@ impl Responder {
         Self(Some(Caller::Remote(connection, service, call)))
     }
 
+    pub(crate) fn part(whole: Arc<Whole>, place: usize) -> Self {
+        Self(Some(Caller::Part(whole, place)))
+    }
+
     pub fn reply<T: Serialize + ?Sized>(mut self, reply: &T) {
         match self.0.take() {
             Some(Caller::Local(waiter, _)) => {
@@ -74,6 +81,9 @@ impl Responder {
             }
             Some(Caller::Remote(connection, service, call)) => {
                 connection.reply(service, call, reply);
+            }
+            Some(Caller::Part(whole, place)) => {
+                whole.replies.lock()[place] = Some(frame::encode(reply))
             }
             None => {}
         }
@@ -95,6 +105,7 @@ impl Responder {
         match &self.0 {
             Some(Caller::Local(waiter, _)) => waiter.is_closed(),
             Some(Caller::Remote(connection, _, call)) => !connection.is_awaited(*call),
+            Some(Caller::Part(whole, _)) => whole.responder.is_abandoned(),
             None => false,
         }
     }
@@ -107,6 +118,7 @@ impl Responder {
                 Some(Instant::now() + LEASE).filter(|_| !waiter.is_closed())
             }
             Caller::Remote(connection, _, call) => connection.lease_ends(*call).map(Into::into),
+            Caller::Part(whole, _) => whole.responder.lease_ends(),
         }
     }
 
@@ -128,7 +140,7 @@ impl Responder {
             Some(Caller::Remote(connection, service, call)) => {
                 connection.end_call(kind, service, call);
             }
-            None => {}
+            Some(Caller::Part(..)) | None => {}
         }
     }
 }

@@ -65,7 +65,8 @@ impl Intake {
     }
 
     fn watch_for_backlog(&mut self, net: &Net, now: Instant) {
-        if self.unfinished_bytes == 0 || self.connection.traffic != Traffic::Fast {
+        let has_raft = matches!(self.connection.traffic, Traffic::Fast | Traffic::Thread(_));
+        if self.unfinished_bytes == 0 || !has_raft {
             self.unbroken_since = None;
         } else if now >= *self.unbroken_since.get_or_insert(now) + TICK {
             self.unbroken_since = Some(now);

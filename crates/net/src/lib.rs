@@ -29,6 +29,7 @@ mod probing;
 mod segments;
 mod settings;
 pub mod tls;
+mod together;
 mod tunnels;
 mod upkeep;
 mod versions;
@@ -39,7 +40,7 @@ pub use files::{FileKind, make_folder, read_what_is_left, write_file};
 pub use frame::Service;
 pub use incoming::{Incoming, Responder};
 pub use lease::{LEASE, LEASE_HAS_ENDED};
-pub use links::Links;
+pub use links::{Lane, Links};
 pub use segments::Segments;
 pub use settings::OwnFile;
 pub use upkeep::{Cuts, keys_folder, read_config};
@@ -103,8 +104,8 @@ struct Shared {
     detours: detours::Detours,
     time: Mutex<clock::Measurements>,
     services: RwLock<FxHashMap<Service, Sink>>,
-    /// The loop that takes over connections to other edges, once there is one.
-    port: watch::Sender<Option<Arc<links::Port>>>,
+    /// The loops that take over connections to other edges, once there are some.
+    ports: watch::Sender<Option<links::Ports>>,
     /// The connection that carries what this node sends.
     outgoing: RwLock<FxHashMap<(NodeId, Traffic), Arc<Connection>>>,
     /// Every live connection. When two nodes dial each other at once, there are two for a kind of traffic.
@@ -119,7 +120,7 @@ struct Shared {
 /// Where a service's messages wait for it.
 enum Sink {
     Task(mpsc::Sender<Incoming>),
-    Loop(Arc<links::Port>),
+    Loops(links::Ports),
 }
 
 impl Net {
@@ -141,7 +142,7 @@ impl Net {
             config: RwLock::new(Arc::new(config)),
             time: Mutex::default(),
             services: RwLock::default(),
-            port: watch::Sender::default(),
+            ports: watch::Sender::default(),
             outgoing: RwLock::default(),
             connections: Mutex::default(),
             stopped: broadcast::Sender::new(STOPPED_QUEUE),
@@ -275,7 +276,8 @@ impl Net {
     ) {
         if to == self.me() {
             let body = frame::encode(message);
-            self.deliver(Incoming { from: to, service, body, responder: Responder::none() });
+            let responder = Responder::none();
+            self.deliver(Incoming { from: to, service, body, responder }, Traffic::Fast);
         } else {
             self.connection(to, service.traffic()).send(service, message);
         }
@@ -335,7 +337,7 @@ impl Net {
         let body = if to == self.me() {
             let (waiter, reply) = oneshot::channel();
             let (body, responder) = (frame::encode(request), Responder::local::<Reply>(waiter));
-            self.deliver(Incoming { from: to, service, body, responder });
+            self.deliver(Incoming { from: to, service, body, responder }, Traffic::Fast);
             *sent = true;
             match reply.await.unwrap_or(Err(CallError::Unknown))? {
                 incoming::LocalReply::Encoded(body) => body,
@@ -366,10 +368,10 @@ impl Net {
         decode_reply(body).await
     }
 
-    fn deliver(&self, incoming: Incoming) {
+    fn deliver(&self, incoming: Incoming, came_by: Traffic) {
         let refused = match self.0.services.read().get(&incoming.service) {
             Some(Sink::Task(queue)) => queue.try_send(incoming).err().map(|it| it.into_inner()),
-            Some(Sink::Loop(port)) => port.deliver(incoming),
+            Some(Sink::Loops(ports)) => ports.of(came_by).deliver(incoming),
             None if incoming.service == Service::Probe => {
                 return incoming.reply(probing::LARGE_PROBE);
             }

@@ -14,7 +14,9 @@ use std::collections::BTreeMap;
 use std::{io, path::Path, time::Duration};
 use tidewater_formats::stored::BINDING;
 use tidewater_model::NodeId;
-use tidewater_model::updates::{ClusterVersion, NodeVersion, OLDEST_SERVED, Spoken, TIDEWATER};
+use tidewater_model::updates::{
+    ClusterVersion, NodeVersion, OLDEST_SERVED, Since, Spoken, TIDEWATER,
+};
 use tidewater_threads::workers::{self, Priority};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -108,6 +110,11 @@ impl Net {
     /// It names the cluster's version only once that is in its folder.
     pub fn own_version(&self) -> NodeVersion {
         NodeVersion::ours(*self.0.versions.noted.borrow())
+    }
+
+    /// For a message of a newer version. `None` until this node knows that every other can read it.
+    pub fn since<const V: u32, T>(&self, value: T) -> Option<Since<V, T>> {
+        Since::new((*self.0.versions.noted.borrow())?, value)
     }
 
     /// Takes the word of the catalog or of `head`.

@@ -1,7 +1,7 @@
 //! What a loop and its front door give each other. The gateway is the front door, and the edge runs
 //! the loop, so neither crate needs the other.
 
-use crate::Ready;
+use crate::{Ready, Sockets};
 use std::pin::Pin;
 use std::time::Instant;
 use tidewater_model::home::{GroupCall, GroupReply, Refusal};
@@ -39,15 +39,19 @@ pub enum Outcome {
     Later(Pin<Box<dyn Future<Output = Outcome> + Send>>),
 }
 
-/// The clients' connections of one loop. The loop calls these in order, in each turn.
+/// The clients' connections of one loop. In a turn, the loop calls these in order. It leaves out
+/// [`Front::take_in`] unless there is news, mail or a time that is up.
 pub trait Front: Send {
+    /// Has these watch its connections from now on, as its loop has moved to another thread.
+    fn move_to(&mut self, sockets: Sockets);
+
     /// Notes the news of one of its sockets.
     fn note(&mut self, ready: Ready);
 
     /// Reads its sockets and its mail, and adds to `calls` what it wants of the homes.
     fn take_in(&mut self, now: Instant, calls: &mut Vec<FrontCall>);
 
-    fn answer(&mut self, ticket: Ticket, outcome: Outcome);
+    fn answer(&mut self, now: Instant, ticket: Ticket, outcome: Outcome);
 
     /// Sends the turn's replies, and returns when it needs another turn at the latest.
     fn flush(&mut self, now: Instant) -> Option<Instant>;

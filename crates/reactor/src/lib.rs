@@ -1,4 +1,4 @@
-//! What the parts of an edge's loop share. A loop is one thread that waits for all its sockets at
+//! What the parts of an edge's loop share. A thread waits for all the sockets of its loops at
 //! once, and then runs whatever has arrived to its end.
 
 mod front;

@@ -1,14 +1,18 @@
-//! How a loop sleeps, and what wakes it: its sockets, and mail from other threads.
+//! How a thread that runs loops sleeps, and what wakes it: their sockets, and mail from other threads.
+//!
+//! A loop can move to another thread. Its sockets and its bells then move to that thread's poller.
 
 use mio::event::Source;
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
 use std::io;
-use std::sync::atomic::{AtomicU8, Ordering::AcqRel};
-use std::sync::{Arc, mpsc};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::Duration;
 
 const EVENTS_IN_A_TURN: usize = 256;
 const BELL: Token = Token(usize::MAX);
+/// A token has room for this many.
+const LOOPS: usize = 64;
 const OWNERS: [Owner; 3] = [Owner::Front, Owner::Links, Owner::Disk];
 
 /// The part of a loop that a socket belongs to.
@@ -26,6 +30,7 @@ pub enum Owner {
 #[derive(Clone, Copy, Debug)]
 pub struct Ready {
     pub owner: Owner,
+    pub loop_id: usize,
     /// The number under which its owner added it.
     pub slot: usize,
     pub is_readable: bool,
@@ -36,40 +41,78 @@ pub struct Ready {
 
 pub struct Poller {
     poll: Poll,
+    registry: Arc<Registry>,
     events: Events,
+    alarm: Arc<Alarm>,
     bell: Bell,
+}
+
+struct Alarm {
+    waker: Waker,
+    is_asleep: AtomicBool,
 }
 
 impl Poller {
     pub fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
-        let bell = Bell(Arc::new((Waker::new(poll.registry(), BELL)?, AtomicU8::new(AWAKE))));
-        Ok(Self { poll, events: Events::with_capacity(EVENTS_IN_A_TURN), bell })
+        let (registry, waker) = (poll.registry().try_clone()?, Waker::new(poll.registry(), BELL)?);
+        let alarm = Arc::new(Alarm { waker, is_asleep: AtomicBool::new(false) });
+        let (events, bell) = (Events::with_capacity(EVENTS_IN_A_TURN), Bell::on(&alarm));
+        Ok(Self { poll, registry: Arc::new(registry), events, alarm, bell })
     }
 
+    /// The thread's own, which each wait answers.
     pub fn bell(&self) -> Bell {
         self.bell.clone()
     }
 
-    pub fn sockets(&self, owner: Owner) -> io::Result<Sockets> {
-        Ok(Sockets { registry: self.poll.registry().try_clone()?, owner })
+    /// One for a part of a loop, which must [answer](Bell::answer) it.
+    pub fn new_bell(&self) -> Bell {
+        Bell::on(&self.alarm)
+    }
+
+    /// From now on the bell wakes this poller's thread.
+    pub fn adopt(&self, bell: &Bell) {
+        *bell.0.alarm.lock().unwrap_or_else(PoisonError::into_inner) = self.alarm.clone();
+    }
+
+    /// For what stays with the thread.
+    pub fn sockets(&self, owner: Owner) -> Sockets {
+        self.sockets_of(owner, 0)
+    }
+
+    pub fn sockets_of(&self, owner: Owner, loop_id: usize) -> Sockets {
+        assert!(loop_id < LOOPS, "a node bounds its loops");
+        Sockets { registry: self.registry.clone(), owner, loop_id }
     }
 
     /// Sleeps until a socket has news, the bell rings or the time is up. The time is rounded up to a
     /// millisecond. Empty every [`Mailbox`] afterwards, since its mail won't ring again.
     pub fn wait(&mut self, longest: Duration) -> io::Result<impl Iterator<Item = Ready>> {
-        let state = &self.bell.0.1;
-        let has_rung = state.swap(ASLEEP, AcqRel) == RUNG;
-        let timeout = if has_rung { Duration::ZERO } else { longest };
+        self.wait_for_bells(longest, || false)
+    }
+
+    /// The same for a thread that has loops' bells too. `has_any_rung` must look at them all.
+    pub fn wait_for_bells<F: FnOnce() -> bool>(
+        &mut self,
+        longest: Duration,
+        has_any_rung: F,
+    ) -> io::Result<impl Iterator<Item = Ready> + use<'_, F>> {
+        // Whoever rings looks at this after it has rung, so one of the two sees the other.
+        self.alarm.is_asleep.store(!longest.is_zero(), SeqCst);
+        let stays_awake = longest.is_zero() || self.bell.has_rung() || has_any_rung();
+        let timeout = if stays_awake { Duration::ZERO } else { longest };
         let polled = self.poll.poll(&mut self.events, Some(timeout));
-        state.swap(AWAKE, AcqRel);
+        self.alarm.is_asleep.store(false, SeqCst);
+        self.bell.answer();
         match polled {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => {}
         }
         Ok(self.events.iter().filter(|event| event.token() != BELL).map(|event| Ready {
             owner: OWNERS[event.token().0 % OWNERS.len()],
-            slot: event.token().0 / OWNERS.len(),
+            loop_id: event.token().0 / OWNERS.len() % LOOPS,
+            slot: event.token().0 / OWNERS.len() / LOOPS,
             is_readable: event.is_readable(),
             is_writable: event.is_writable(),
             has_ended: event.is_read_closed() || event.is_error(),
@@ -77,20 +120,25 @@ impl Poller {
     }
 }
 
-/// One owner's way to have a loop watch its sockets.
+/// One owner's way to have a thread watch its sockets.
+#[derive(Clone)]
 pub struct Sockets {
-    registry: Registry,
+    registry: Arc<Registry>,
     owner: Owner,
+    loop_id: usize,
 }
 
 impl Sockets {
-    pub fn try_clone(&self) -> io::Result<Self> {
-        Ok(Self { registry: self.registry.try_clone()?, owner: self.owner })
+    /// The poller then tells how the socket is now, and afterwards of each change.
+    pub fn add(&self, socket: &mut impl Source, slot: usize) -> io::Result<()> {
+        let token = Token((slot * LOOPS + self.loop_id) * OWNERS.len() + self.owner as usize);
+        self.registry.register(socket, token, Interest::READABLE | Interest::WRITABLE)
     }
 
-    pub fn add(&self, socket: &mut impl Source, slot: usize) -> io::Result<()> {
-        let token = Token(slot * OWNERS.len() + self.owner as usize);
-        self.registry.register(socket, token, Interest::READABLE | Interest::WRITABLE)
+    /// What the poller would tell of a socket that has failed.
+    pub(crate) fn failure(&self, slot: usize) -> Ready {
+        let Self { owner, loop_id, .. } = *self;
+        Ready { owner, loop_id, slot, is_readable: true, is_writable: true, has_ended: true }
     }
 
     /// For a socket that goes on elsewhere. One that is closed leaves by itself.
@@ -99,20 +147,37 @@ impl Sockets {
     }
 }
 
-const AWAKE: u8 = 0;
-const ASLEEP: u8 = 1;
-const RUNG: u8 = 2;
-
-/// Has a loop take another turn. That costs a system call only if the loop is asleep.
+/// Asks for a turn. That costs a system call only if the thread is asleep.
 #[derive(Clone)]
-pub struct Bell(Arc<(Waker, AtomicU8)>);
+pub struct Bell(Arc<Rope>);
+
+struct Rope {
+    has_rung: AtomicBool,
+    alarm: Mutex<Arc<Alarm>>,
+}
 
 impl Bell {
+    fn on(alarm: &Arc<Alarm>) -> Self {
+        Self(Arc::new(Rope { has_rung: AtomicBool::new(false), alarm: Mutex::new(alarm.clone()) }))
+    }
+
     pub fn ring(&self) {
-        let (waker, state) = &*self.0;
-        if state.swap(RUNG, AcqRel) == ASLEEP {
-            waker.wake().expect("an eventfd can be written");
+        if self.0.has_rung.swap(true, SeqCst) {
+            return;
         }
+        let alarm = self.0.alarm.lock().unwrap_or_else(PoisonError::into_inner);
+        if alarm.is_asleep.load(SeqCst) && alarm.is_asleep.swap(false, SeqCst) {
+            alarm.waker.wake().expect("an eventfd can be written");
+        }
+    }
+
+    pub fn has_rung(&self) -> bool {
+        self.0.has_rung.load(SeqCst)
+    }
+
+    /// Says whether it has rung since it was last answered. Look for what was sent only afterwards.
+    pub fn answer(&self) -> bool {
+        self.has_rung() && self.0.has_rung.swap(false, SeqCst)
     }
 
     /// A queue into the loop. Whoever sends on it must bound how much it has out.
@@ -178,5 +243,28 @@ mod tests {
             }
         }
         sender.join().unwrap();
+    }
+
+    #[test]
+    fn a_bell_that_keeps_moving_wakes_whichever_poller_has_it() {
+        const LONG: Duration = Duration::from_secs(60);
+        let mut pollers = [(); 2].map(|()| Poller::new().unwrap());
+        let (bell, (answer, answers)) = (pollers[0].new_bell(), mpsc::channel());
+        let ringer = bell.clone();
+        let ringing = std::thread::spawn(move || {
+            (0..5_000).for_each(|_| (ringer.ring(), answers.recv().unwrap()).1);
+        });
+        let (began, mut heard) = (Instant::now(), 0);
+        while heard < 5_000 {
+            let poller = &mut pollers[heard % 2];
+            poller.adopt(&bell);
+            assert_eq!(poller.wait_for_bells(LONG, || bell.has_rung()).unwrap().count(), 0);
+            assert!(began.elapsed() < LONG, "it slept through a ring");
+            if bell.answer() {
+                heard += 1;
+                answer.send(()).unwrap();
+            }
+        }
+        ringing.join().unwrap();
     }
 }

@@ -64,6 +64,13 @@ impl Wire {
         Ok((self.socket.into(), self.tls, self.input))
     }
 
+    /// Has another poller watch it. If that fails, the connection ends, and this gives the news of that.
+    pub fn move_between(&mut self, from: &Sockets, to: &Sockets, slot: usize) -> Option<Ready> {
+        from.remove(&mut self.socket).and_then(|()| to.add(&mut self.socket, slot)).err()?;
+        let _ = self.socket.shutdown(std::net::Shutdown::Both);
+        Some(to.failure(slot))
+    }
+
     pub fn socket(&self) -> &TcpStream {
         &self.socket
     }
@@ -173,7 +180,7 @@ mod tests {
     #[test]
     fn more_than_a_socket_holds_arrives_whole_and_then_its_end() {
         let (mut poller, listener) = (Poller::new().unwrap(), TcpListener::bind("127.0.0.1:0"));
-        let (listener, sockets) = (listener.unwrap(), poller.sockets(Owner::Links).unwrap());
+        let (listener, sockets) = (listener.unwrap(), poller.sockets(Owner::Links));
         let dialled = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let mut sender = Some(Wire::adopt(dialled, None, &[], (&sockets, 0)).unwrap());
         let accepted = listener.accept().unwrap().0;

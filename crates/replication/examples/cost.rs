@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use std::{io, sync::Arc};
 use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{GroupId, NodeId};
-use tidewater_replication::{Config, Disk, Event, File, LogWriter, Now, Raft, RealDisk};
+use tidewater_replication::{Config, Disk, Event, File, Now, Raft, RealDisk};
 
 const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 const ENTRY_BYTES: usize = 1000;
@@ -45,7 +45,7 @@ impl File for Nowhere {
 }
 
 struct Cluster {
-    nodes: Vec<(Raft, LogWriter)>,
+    nodes: Vec<Raft>,
     groups: Vec<GroupId>,
     now: Now,
     committed: u64,
@@ -56,16 +56,17 @@ impl Cluster {
     fn new(groups: u32, version: u32) -> io::Result<Self> {
         let open = |me| {
             Raft::open(
-                Config::new(me, me.0.into()),
+                (Config::new(me, me.0.into()), 1),
                 Arc::new(Nowhere),
                 BTreeMap::new(),
                 Now::default(),
             )
+            .map(|mut rafts| rafts.remove(0))
         };
         let nodes = NODES.into_iter().map(open).collect::<io::Result<_>>()?;
         let groups = (0..groups).map(GroupId).collect();
         let mut cluster = Self { nodes, groups, now: Now::default(), committed: 0, messages: 0 };
-        for (raft, _) in &mut cluster.nodes {
+        for raft in &mut cluster.nodes {
             raft.learn_cluster_version(ClusterVersion(version));
             cluster.groups.iter().for_each(|&group| raft.found(group, &NODES));
         }
@@ -79,14 +80,15 @@ impl Cluster {
     /// Moves the clock, and runs until nothing is left to do.
     fn run(&mut self, step: Duration) -> io::Result<()> {
         self.now.steady += step;
-        self.nodes.iter_mut().for_each(|(raft, _)| raft.tick(self.now));
+        self.nodes.iter_mut().for_each(|raft| raft.tick(self.now));
         let mut is_busy = true;
         while std::mem::take(&mut is_busy) {
             for from in NODES {
-                let (raft, writer) = &mut self.nodes[from.0 as usize];
+                let raft = &mut self.nodes[from.0 as usize];
                 let messages = raft.take_messages();
-                if let Some(job) = raft.take_job() {
-                    raft.finish(writer.run(job)?);
+                if let Some(writing) = raft.take_writing() {
+                    assert!(writing.run()?.next.is_none());
+                    raft.tick(self.now);
                     is_busy = true;
                 }
                 while let Some(event) = raft.next_event() {
@@ -97,7 +99,8 @@ impl Cluster {
                 }
                 for (to, message) in messages {
                     (self.messages, is_busy) = (self.messages + 1, true);
-                    self.nodes[to.0 as usize].0.receive(from, message);
+                    let peer = &mut self.nodes[to.0 as usize];
+                    peer.deal().sort(from, &message, |post| peer.receive(post));
                 }
             }
         }
@@ -120,7 +123,7 @@ fn load(
     let (turns, start) = (200_000 / (u64::from(groups) * each), cpu_micros());
     for _ in 0..turns {
         for &group in &cluster.groups {
-            (0..each).for_each(|_| call(&mut cluster.nodes[0].0, group));
+            (0..each).for_each(|_| call(&mut cluster.nodes[0], group));
         }
         cluster.run(Duration::from_micros(100))?;
     }

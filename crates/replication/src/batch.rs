@@ -8,9 +8,9 @@
 
 use crate::IncarnationId;
 use crate::codec::{Reader, put, put_entries};
+use crate::contacts::ClockNote;
 use crate::log::Entry;
 use crate::message::{Ack, Append, Message, Sender};
-use crate::peers::ClockNote;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_model::GroupId;

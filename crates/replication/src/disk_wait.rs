@@ -3,7 +3,7 @@
 use crate::timing;
 use std::time::Duration;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct DiskWait {
     /// The oldest open call, and when it was first seen to be that.
     oldest: Option<(u64, Duration)>,

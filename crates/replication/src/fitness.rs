@@ -11,8 +11,8 @@
 //! are a majority, have far quicker disks, and can take its clients. So the member with the
 //! quickest disk always stays, and so does a leader that no other could be elected to follow.
 
+use crate::contacts::{Condition, Contacts, Lateness};
 use crate::disk_wait::DiskWait;
-use crate::peers::{Condition, Lateness, Peers};
 use crate::stalls::Stalls;
 use crate::steps::count;
 use crate::{Members, timing};
@@ -47,13 +47,13 @@ pub(crate) enum Standing {
 
 /// Whether two of a group's other voters would take clients, so that neither is left with them all,
 /// and keep up with those that they have.
-pub(crate) fn can_be_spared(members: &Members, peers: &Peers) -> bool {
+pub(crate) fn can_be_spared(members: &Members, peers: &Contacts) -> bool {
     let keeping_up = members.voters.iter().filter(|voter| peers.lateness(**voter) < SLOW_WINDOWS);
     let others = keeping_up.filter_map(|voter| peers.condition(*voter));
     others.filter(|it| it.is_fit && it.disk_wait() < timing::STUCK_DISK).count() >= 2
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Fitness {
     is_warm: bool,
     behind_at: Duration,
@@ -104,7 +104,7 @@ impl Fitness {
     }
 
     /// Whether this node's disk is stuck, and a group with these members would do better without it.
-    pub fn is_hung_among(&self, members: &Members, peers: &Peers) -> bool {
+    pub fn is_hung_among(&self, members: &Members, peers: &Contacts) -> bool {
         let limit = self.disk.longest() / HUNG_FACTOR;
         let quick = |node| peers.condition(node).filter(|it| it.disk_wait() < limit);
         self.disk.is_stuck()
@@ -146,7 +146,7 @@ impl Fitness {
         (self.faulted_at, self.slow_until) = (now, now + self.probation);
     }
 
-    pub fn review_links(&mut self, peers: &mut Peers, can_be_spared: bool, now: Duration) {
+    pub fn review_links(&mut self, peers: &mut Contacts, can_be_spared: bool, now: Duration) {
         if self.is_slow(now) && !can_be_spared && now >= self.faulted_at + timing::FRESH_FAULT {
             tracing::info!("this node serves again, as its peers can't spare it");
             self.slow_until = now;

@@ -1,12 +1,14 @@
 //! Raft groups that share one log, one fsync and one message to each peer.
 //!
-//! [`Raft`] is all of a node's groups. It does no I/O and reads no clock, so one seed replays a
-//! cluster. Its owner feeds it, and after each burst of input drains it:
+//! A node's groups are [dealt](Deal) to its loops, and a [`Raft`] is all of one loop's. It does no I/O and
+//! reads no clock, so one seed replays a cluster. Its owner feeds it, and after each burst of input drains it:
 //!
 //! ```text
-//! in:  tick(now)  receive(from, bytes)  propose(group, data)  confirm(group)  finish(done)
-//! out: next_event()  take_messages()  take_job() ─▶ LogWriter::run(job) ─▶ done
+//! in:  tick(now)  receive(post)  propose(group, data)  confirm(group)
+//! out: next_event()  take_messages()  take_writing() ─▶ Writing::run() ─▶ the loops to tick
 //! ```
+//!
+//! A group's state is its loop's alone. Loops share only the log, and what the node knows of its peers.
 //!
 //! An entry is committed only once it is synced on a majority. That holds even if one member
 //! comes back with an old, empty or damaged disk, because after every start a node asks the other
@@ -16,7 +18,9 @@
 
 mod batch;
 mod codec;
+mod contacts;
 mod context;
+mod deal;
 pub mod disk;
 mod disk_wait;
 mod fitness;
@@ -33,13 +37,15 @@ mod stalls;
 mod steps;
 mod timing;
 mod types;
+mod watch;
 
+pub use deal::{Deal, FIRST_LOOP, LoopId, LoopSet, Post};
 pub use disk::{Disk, File, RealDisk, SimDisk};
 pub use fitness::Unfit;
 pub use group::Word;
 pub use incarnation::Incarnation;
 pub use members::Members;
 pub use raft::Raft;
-pub use shared_log::{Done, Extract, Job, LogWriter, Recall, Recalled};
+pub use shared_log::{Extract, Recall, Recalled, Writing, Written};
 pub use tidewater_model::lineage::IncarnationId;
 pub use types::*;

@@ -121,5 +121,5 @@ pub(crate) struct Floor {
 #[test]
 fn golden_bytes_keep_their_meaning() {
     tidewater_golden::message::<Message>("raft");
-    tidewater_golden::message::<crate::peers::ClockNote>("raft-clock");
+    tidewater_golden::message::<crate::contacts::ClockNote>("raft-clock");
 }

@@ -7,7 +7,7 @@ use crate::steps::count;
 use crate::timing;
 use std::time::Duration;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Stalls {
     /// When the last one ended, until it is counted.
     woke_at: Option<Duration>,

@@ -35,6 +35,8 @@ pub const ROUND_WIDENING: Duration = ms(2);
 pub const LAG: Duration = ms(500);
 /// How long the preferred member must have been healthy before it is handed the group.
 pub const HANDOVER_HEALTH: Duration = ms(1000);
+/// For this long after a leader has stopped, whoever won the election hands over without that.
+pub const FRESH_LEADER: Duration = ms(700);
 pub const HANDOVER: Duration = ms(300);
 pub const HANDOVER_RETRY: Duration = ms(5000);
 /// In place of those two for a slow leader, which needs longer for each step and must not stay.

@@ -98,8 +98,8 @@ pub enum Event {
     /// This node is out of the group, and may delete what it has of it.
     Removed { group: GroupId },
     /// This node's log was of a history that the group has left. It is out of the group until a
-    /// leader calls, and should set aside what it has, which no other member may. The next job drops its
-    /// entries from the shared log, so take none until `log` is durable.
+    /// leader calls, and should set aside what it has, which no other member may. The next call of
+    /// `take_writing` lets go of its entries in the shared log, so make none until `log` is durable.
     /// No entry after `served` holds a client's write.
     Parted { group: GroupId, log: Extract, served: LogId },
 }

@@ -1,9 +1,9 @@
 //! All the versions of one app, and which of them a client may speak.
 
-use crate::effects::Effects;
+use crate::effects::{Effects, KnownStakes};
 use crate::flaws::Flaws;
 use crate::following::has_other_formulas;
-use crate::keys::ForeignKey;
+use crate::keys::{ForeignKey, SuspectIndex};
 use crate::lens::{LastTriggers, Lens};
 use crate::plan::{KEYED, Plan};
 use crate::series::Series;
@@ -27,6 +27,7 @@ const CACHED_LENSES: usize = 256;
 
 /// By the version of the database, then of the client.
 type Lenses = BTreeMap<(Version, Version), Arc<Lens>>;
+type Suspects = BTreeMap<Version, Arc<[SuspectIndex]>>;
 type LastKeys = BTreeMap<Version, Arc<[ForeignKey]>>;
 
 /// Cheap to clone. A clone doesn't see versions that are added later.
@@ -49,8 +50,11 @@ struct Versions {
     flaws: Arc<OnceLock<Flaws>>,
     /// The answers of [`App::effects`].
     effects: Mutex<BTreeMap<Version, Arc<Effects>>>,
+    stakes: Mutex<KnownStakes>,
     /// The foreign keys that each version is the last to have.
     last_keys: Mutex<LastKeys>,
+    /// The indexes that each version drops a keeping trigger of.
+    suspects: Mutex<Suspects>,
     /// The triggers that each version drops along with a table or column.
     last_triggers: Mutex<LastTriggers>,
     /// The answers of [`App::up_to`] and [`App::held_at`].
@@ -82,7 +86,9 @@ impl Clone for Versions {
             withdrawn: self.withdrawn.clone(),
             lenses: Mutex::new(self.lenses.lock().clone()),
             flaws: self.flaws.clone(),
+            stakes: Mutex::new(self.stakes.lock().lasting()),
             last_keys: Mutex::new(self.last_keys.lock().clone()),
+            suspects: Mutex::new(self.suspects.lock().clone()),
             last_triggers: Mutex::new(self.last_triggers.lock().clone()),
             shortened: Mutex::new(self.shortened.lock().clone()),
             later_terms: self.later_terms,
@@ -115,6 +121,8 @@ impl Versions {
         self.lenses.get_mut().retain(|(_, client), _| *client >= next.oldest_live);
         self.last_keys.get_mut().retain(|version, _| *version >= next.oldest_live);
         self.last_triggers.get_mut().retain(|version, _| *version > next.oldest_live);
+        let is_withdrawn = |version| self.withdrawn.iter().any(|run| run.start == version);
+        self.suspects.get_mut().retain(|it, _| *it > next.oldest_live || is_withdrawn(*it));
         self.series.add(next, decoded);
     }
 
@@ -392,8 +400,16 @@ impl App {
         self.0.effects.lock()
     }
 
+    pub(crate) fn known_stakes(&self) -> MutexGuard<'_, KnownStakes> {
+        self.0.stakes.lock()
+    }
+
     pub(crate) fn known_last_keys(&self) -> MutexGuard<'_, LastKeys> {
         self.0.last_keys.lock()
+    }
+
+    pub(crate) fn known_suspects(&self) -> MutexGuard<'_, Suspects> {
+        self.0.suspects.lock()
     }
 
     pub(crate) fn known_last_triggers(&self) -> MutexGuard<'_, LastTriggers> {
@@ -465,10 +481,15 @@ impl App {
         self.past_lens(stored, asked.unwrap_or(stored))
     }
 
+    /// That of [`App::past_lens`], if it has been built. That takes milliseconds.
+    pub fn known_lens(&self, stored: Version, client: Version) -> Option<Arc<Lens>> {
+        self.0.lenses.lock().get(&(stored, client)).cloned()
+    }
+
     /// Like [`App::lens`], for any version that was live when `stored` was the newest.
     pub fn past_lens(&self, stored: Version, client: Version) -> Result<Arc<Lens>> {
-        if let Some(lens) = self.0.lenses.lock().get(&(stored, client)) {
-            return Ok(lens.clone());
+        if let Some(lens) = self.known_lens(stored, client) {
+            return Ok(lens);
         }
         let lens = Arc::new(self.build_lens(stored, client)?);
         crate::sql::effort::end_if_stopped();

@@ -30,7 +30,7 @@ pub struct Heir {
     /// The column that they went to then. It is another one if they came by way of a dropped copy.
     pub first: Place,
     /// Whether that copy made its table's rows, and not just its values.
-    has_rows: bool,
+    pub has_rows: bool,
 }
 
 impl Heir {
@@ -118,15 +118,46 @@ impl App {
             Tracer { app: self, releases, newest: &newest.schema, lineages: BTreeMap::new() };
         let mut departures = Vec::new();
         for it in vacated.iter().filter(|it| has(&client.schema, it.place)) {
-            let (from, mut heirs) = (it.place, tracer.heirs(it.place, client)?);
+            let (from, mut heirs) = (it.place, tracer.heirs(it.place)?);
             let is_in_successor = |heir: &Place| it.successors.contains(&heir.0);
-            heirs.retain(|heir, _| {
-                it.is_dropped || is_in_successor(heir) || Some(*heir) == it.namesake
+            heirs.retain(|place, heir| {
+                let is_backup = || self.is_backup(from.0, place.0, heir, &newest.schema);
+                it.is_dropped && (it.is_without_table || !is_backup())
+                    || is_in_successor(place)
+                    || Some(*place) == it.namesake
             });
             let with_table = it.is_without_table || heirs.keys().any(is_in_successor);
             departures.extend((!heirs.is_empty()).then_some(Departure { from, with_table, heirs }));
         }
         Ok(departures)
+    }
+
+    /// Whether a table is as `CREATE TABLE … AS SELECT *` leaves it: with all that the original had, and no key.
+    fn is_backup(&self, original: TableId, copy: TableId, heir: &Heir, newest: &Schema) -> bool {
+        let before = self.version(Version(heir.copied_in.0 - 1)).filter(|_| heir.has_rows);
+        let original = before.as_ref().and_then(|it| it.schema.table(original));
+        original.zip(newest.table(copy)).is_some_and(|(original, copy)| {
+            copy.primary_key.is_empty()
+                && original.columns.iter().all(|it| named(copy, &it.name).is_some())
+        })
+    }
+
+    /// Leaves out the copies that were first made by the client's version or an earlier one. Such a client
+    /// keeps both in step itself, and copying again changes nothing about that.
+    pub(crate) fn without_known_copies(
+        &self,
+        mut moves: Vec<Departure>,
+        client: &AppVersion,
+    ) -> Result<Vec<Departure>> {
+        let releases = self.changing_rows(self.first()).take_while(|it| *it <= client.version);
+        let (releases, newest) = (releases.collect(), &client.schema);
+        let mut tracer = Tracer { app: self, releases, newest, lineages: BTreeMap::new() };
+        for it in moves.iter_mut().filter(|it| it.heirs.keys().any(|it| has(newest, *it))) {
+            let known = tracer.heirs(it.from)?;
+            it.heirs.retain(|place, _| !known.contains_key(place));
+        }
+        moves.retain(|it| !it.heirs.is_empty());
+        Ok(moves)
     }
 }
 
@@ -183,7 +214,10 @@ struct Tracer<'a> {
 impl Tracer<'_> {
     /// Where the releases after the client's take a column's values. A copy that is dropped in its
     /// turn passes them on. One that stays is an ordinary column, whatever is later computed from it.
-    fn heirs(&mut self, from: Place, client: &AppVersion) -> Result<Heirs> {
+    ///
+    /// Every copy counts, however many follow it. Nothing tells a repair and then a move from a move and
+    /// then an archive.
+    fn heirs(&mut self, from: Place) -> Result<Heirs> {
         let mut all = Heirs::new();
         for version in self.releases.clone() {
             let (effects, mut filled) = (self.app.effects(version)?, Heirs::new());
@@ -191,10 +225,6 @@ impl Tracer<'_> {
             let holders = Vec::from_iter(holders.map(|(place, it)| (*place, Some(*it))));
             for (holder, held) in [(from, None)].into_iter().chain(holders) {
                 let copies = self.copies(version, &effects, holder)?;
-                // It is moving to a new place, so what earlier releases set from it in old ones were repairs.
-                if holder == from && copies.keys().any(|it| !has(&client.schema, *it)) {
-                    all.retain(|it, _| !(has(&client.schema, *it) && has(self.newest, *it)));
-                }
                 for (copy, is_known) in copies.into_iter().filter(|it| it.0 != from) {
                     let heir = Heir {
                         is_sure: is_known && held.is_none_or(|it| it.is_sure),
@@ -249,7 +279,12 @@ impl Tracer<'_> {
                     table.id == from.0 && effects.copies(table.id) && has(&before.schema, place);
                 let is_inserted = flow.inserts.contains(&table.id) && is_known.unwrap_or(!stays);
                 let is_set = flow.updates.contains(&place) && is_known != Some(false);
-                if place != from && (is_inserted || is_set) {
+                // A release that also drops the original has kept whatever it took from that.
+                let is_consulted = || -> Result<bool> {
+                    Ok(has(&after.schema, from)
+                        && self.app.only_consults(&after, [from, place], &flow.updates)?)
+                };
+                if place != from && (is_inserted || is_set && !is_consulted()?) {
                     copies.insert(place, is_known.is_some());
                 }
             }

@@ -268,6 +268,7 @@ fn only_value(scratch: &Connection) -> rusqlite::Result<Value> {
     scratch.query_row("SELECT b FROM t", [], |row| Ok(from_sqlite(row.get_ref(0)?).to_value()))
 }
 
+#[inline]
 pub fn from_sqlite(value: SqliteValue<'_>) -> ValueRef<'_> {
     match value {
         SqliteValue::Null => ValueRef::Null,

@@ -46,8 +46,8 @@ pub use app::App;
 pub use aside::PutAside;
 pub use counter_names::counter_names;
 pub use describe::{COUNTERS, OwnSchema, from_sqlite, making_counters, sequence_table, to_sqlite};
-pub use effects::{Access, Effects, Flow, GivenRowids, Lineage, Tables, Touch, rehearse};
-pub use keys::{DroppedKey, Fate, Fates, LooseKey};
+pub use effects::{Access, Effects, Flow, GivenRowids, Lineage, Stakes, Tables, Touch, rehearse};
+pub use keys::{DroppedKey, Fate, Fates, KEEPS_INDEXES_UP, LooseKey, SuspectIndexes, SuspectTotal};
 pub use later_releases::LaterReleases;
 pub use lens::{Captured, CapturedColumn, Lens};
 pub use moves::Move;
@@ -65,8 +65,8 @@ pub use sync_rules::{OwnerStep, SyncRule, SyncRules, sync_rules};
 pub use tidewater_sqlite::giving_stored;
 pub use time_units::{TimeUnit, time_units};
 pub use upgrade::{
-    FOR_OLDER_VERSIONS, Failure, Inputs, Large, Part, Partings, Recorder, Repeatable, Route,
-    Shortcut, has_heirs, index_doubts, is_sound_by_itself, may_have_lost_words, net_changes,
-    segments_of, upgrade, upgrade_large, with_suspect_indexes,
+    FOR_OLDER_VERSIONS, Failure, Inputs, Large, Lender, Part, Partings, Recorder, Repeatable,
+    Route, Shortcut, WrittenRows, has_heirs, index_doubts, is_sound_by_itself, may_have_lost_words,
+    net_changes, segments_of, upgrade, upgrade_large, with_suspect_indexes,
 };
 pub use withdrawals::was_withdrawn;

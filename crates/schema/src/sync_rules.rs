@@ -66,10 +66,13 @@ pub(crate) fn after(
 impl SyncRules {
     fn set(&mut self, words: &Tokens<'_>, schema: &Schema, live: &[&Schema]) -> Result<(), String> {
         if words.all().len() == 2 && words.is(1, "none") {
-            // Earlier versions may still have a table that has been dropped.
-            let mut schemas = live.iter().copied().chain([schema]).rev();
-            if let Some(table) = schemas.find_map(|it| it.table_named(&words.name(0))) {
-                self.0.remove(&table.id);
+            // Earlier versions may still have dropped tables of this name, which no other rule can reach.
+            let schemas = live.iter().copied().chain([schema]).rev();
+            let mut named = schemas.filter_map(|it| Some(it.table_named(&words.name(0))?.id));
+            if let Some(newest) = named.next() {
+                for table in named.filter(|it| schema.table(*it).is_none()).chain([newest]) {
+                    self.0.remove(&table);
+                }
                 return Ok(());
             }
         }

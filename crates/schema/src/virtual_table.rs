@@ -2,7 +2,7 @@
 //!
 //! All versions share the newest definition's data. An older one's columns are the first of those.
 
-use crate::sql::Tokens;
+use crate::sql::{Tokens, quote};
 use tidewater_model::schema::{Object, ObjectKind, Schema, Table};
 use tidewater_model::{ColumnId, TableId};
 
@@ -76,6 +76,26 @@ impl<'a> VirtualTable<'a> {
     /// FTS5 alone stores nothing under its columns' names, so it can be given others.
     pub fn takes_other_names(&self) -> bool {
         self.module == "fts5"
+    }
+
+    /// The tables behind it that have a row for each of its entries, if it has made them.
+    pub fn tables_of_entries(&self) -> Vec<String> {
+        let mut tables = shadow_names(self.name, &self.module);
+        // With content elsewhere, a table of that name is not its own.
+        let is_own = |ending: &str| ending == "content" && self.content.is_none();
+        tables.retain(|it| {
+            it.rsplit('_').next().is_some_and(|it| is_own(it) || ["docsize", "rowid"].contains(&it))
+        });
+        tables
+    }
+
+    /// The module and arguments of a virtual table that lists its words, if it is a full-text one.
+    pub fn listing_of_words(&self) -> Option<String> {
+        match &*self.module {
+            "fts5" => Some(format!("fts5vocab(main, {}, row)", quote(self.name))),
+            "fts3" | "fts4" => Some(format!("fts4aux(main, {})", quote(self.name))),
+            _ => None,
+        }
     }
 
     pub fn columns(&self) -> Vec<String> {

@@ -58,6 +58,7 @@ impl Client {
                 .unwrap_or(first);
             let via = if sim.chance(0.3) { sim.pick(&edges) } else { OUTSIDE };
             reply = sim.group_call(via, to, group, call.clone(), timeout).await;
+            crate::floods::check(call, reply.as_ref()?);
             let Err(Refusal::NotLeader { leader, .. }) = reply.as_ref()? else {
                 self.leaders.insert(group, to);
                 break;

@@ -14,10 +14,11 @@ use crate::sim::Sim;
 use crate::store::Store;
 use crate::waits::{lake_catches_up, until, within};
 use crate::world::{LONGEST_DELAY, OUTSIDE, START, World};
+use futures::future::join_all;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::changes::Changes;
-use tidewater_model::home::{GroupCall, GroupReply};
+use tidewater_model::home::{GroupCall, GroupReply, NodeCall};
 use tidewater_model::lineage::{ClusterId, Rift};
 use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::{GroupNews, Shipment};
@@ -98,7 +99,7 @@ async fn part_a_log(sim: &Sim, db: DbId) {
     } else if sim.chance(0.15) {
         LaggardMissesManyElections
     } else {
-        return;
+        return crate::deposed::read_at_a_deposed_leader(sim, db).await;
     };
     reached(format!("ending: {parting:?}"));
     sim.world().store.ledger.allow_rivals();
@@ -140,6 +141,13 @@ async fn play(sim: &Sim, db: DbId, ending: Ending) {
             let shipment =
                 Shipment { groups: vec![(group, GroupNews::WriteOff)], ..Shipment::default() };
             tell_the_lake(sim, shipment, |world| world.store.ledger.is_fenced(group)).await;
+            if sim.chance(0.5) {
+                reached("write-off: the edges were told");
+                let edges = sim.world().live_edges();
+                sim.with(|world| edges.iter().for_each(|edge| world.keep_a_loop_waiting(*edge)));
+                let tell = |edge| sim.node_call(edge, NodeCall::WriteOff(vec![group]));
+                join_all(edges.into_iter().map(tell)).await;
+            }
         }
         WrittenOffWhileCutOff => {
             return crate::leases::write_off_while_cut_off(sim, db, group).await;

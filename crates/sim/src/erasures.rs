@@ -11,6 +11,7 @@ use std::cell::Cell;
 use std::collections::HashSet;
 use std::time::Duration;
 use tidewater_model::erasure::{Purge, Purged, Waves};
+use tidewater_model::updates::Since;
 use tidewater_model::{DbId, NodeId, SnapshotId, Value, home::NodeCall};
 use tidewater_replication::{Disk, SimDisk};
 
@@ -71,7 +72,7 @@ impl<'a> Driver<'a> {
             databases,
             deleted_by,
             is_urgent,
-            is_open: None,
+            is_open: Some(Since::always(true)),
         };
         Self { sim, order, waves }
     }

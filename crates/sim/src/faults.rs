@@ -9,6 +9,7 @@ use rand::Rng;
 use std::time::Duration;
 use tidewater_edge::Core;
 use tidewater_model::NodeId;
+use tidewater_replication::FIRST_LOOP;
 use tidewater_replication::SimDisk;
 
 macro_rules! faults {
@@ -121,7 +122,7 @@ impl World {
             Kill | LakeKill => self.kill(node),
             PowerCut => self.cut_power(node),
             CleanStop => {
-                self.with_core(node, Core::abdicate);
+                self.with_loops(node, Core::abdicate);
                 let (process, wait) = (self.process(node), self.about(ms(200)));
                 self.after_in(process, wait, move |world| {
                     world.kill(node);
@@ -176,7 +177,7 @@ impl World {
                 self.after(NOTICE_OF_LOSS, move |world| {
                     if world.machine(node).loses_packets {
                         reached("fault: an edge that loses packets stood aside");
-                        world.with_core(node, Core::note_lost_packets);
+                        world.with_loop(node, FIRST_LOOP, Core::note_lost_packets);
                     }
                 });
             }

@@ -12,6 +12,7 @@ use tidewater_lake::protocol::HeadRead;
 use tidewater_model::lease::{self, Leases, Renewal};
 use tidewater_model::shipping::{GroupNews, Shipment};
 use tidewater_model::{DbId, GroupId, NodeId};
+use tidewater_replication::FIRST_LOOP;
 
 pub const LENGTH: Duration = ms(40_000);
 const ANSWER_TIME: Duration = ms(2000);
@@ -28,15 +29,17 @@ pub struct Grantors {
 impl World {
     pub fn keep_renewing_lease(&mut self, process: Process) {
         let edge = process.node;
-        let need =
-            self.with_core(edge, |core| (core.own_lease_left(), core.peers_to_ask_for_leases()));
-        let Some((left, peers)) = need else { return };
+        let Some(left) = self.with_loop(edge, FIRST_LOOP, |core| core.own_lease_left()) else {
+            return;
+        };
+        let peers = self.with_loops(edge, |core| core.peers_to_ask_for_leases());
+        let peers = BTreeSet::from_iter(peers.into_iter().flatten());
         if !self.grantors.is_catalog_away {
             let (asked, fenced) = (self.now, self.grantors.fenced_in_catalog.clone());
             let takes = self.about(self.plan.one_way_between_regions * 2);
             self.after_in(process, takes, move |world| {
                 let whole = Renewal::whole(edge, LENGTH, fenced);
-                world.with_core(edge, |core| core.take_renewal(asked, whole));
+                world.with_loops(edge, |core| core.take_renewal(asked, whole.clone()));
             });
         }
         let lake = crate::choices::pick(&mut self.rng, &self.plan.lakes);
@@ -47,14 +50,15 @@ impl World {
 
     fn ask_for_leases(&mut self, edge: NodeId, node: NodeId) {
         let asked = self.now;
-        let caller = self.caller(edge, node, 2 * ANSWER_TIME, move |world, renewal: Option<_>| {
-            if let Some(renewal) = renewal {
-                world.with_core(edge, |core| core.take_renewal(asked, renewal));
-            }
-        });
+        let caller =
+            self.caller(edge, node, 2 * ANSWER_TIME, move |world, renewal: Option<Renewal>| {
+                if let Some(renewal) = renewal {
+                    world.with_loops(edge, |core| core.take_renewal(asked, renewal.clone()));
+                }
+            });
         self.send(edge, node, move |world| {
             let now = world.now;
-            match world.with_core(node, |core| core.pass_on_leases(now)) {
+            match world.with_loop(node, FIRST_LOOP, |core| core.pass_on_leases(now)) {
                 Some(renewal) => world.answer(node, caller, renewal),
                 None if world.lakes.contains_key(&node) => {
                     world.grant(node, edge, move |world, it| world.answer(node, caller, it));
@@ -111,8 +115,11 @@ pub async fn write_off_while_cut_off(sim: &Sim, db: DbId, group: GroupId) {
     sim.world().kill(restarted);
     sim.world().start(restarted);
     sim.sleep_until(sim.now() + LENGTH / 4).await;
-    let left = sim.with(|world| world.with_core(restarted, |core| core.lease_left())).flatten();
-    assert!(left != Some(Duration::ZERO), "P9: an edge that restarted got no lease from its peers");
+    let left = sim.with(|world| world.with_loops(restarted, |core| core.lease_left()));
+    assert!(
+        !left.contains(&Some(Duration::ZERO)),
+        "P9: an edge that restarted got no lease from its peers"
+    );
 
     sim.world().grantors.fenced_in_catalog.insert(group);
     let fence = Shipment { groups: vec![(group, GroupNews::WriteOff)], ..Shipment::default() };

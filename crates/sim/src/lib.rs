@@ -14,10 +14,12 @@ mod choices;
 mod clients;
 mod clocks;
 mod coverage;
+mod deposed;
 mod edges;
 mod endings;
 mod erasures;
 mod faults;
+mod floods;
 mod floors;
 mod lakes;
 mod leases;
@@ -50,6 +52,8 @@ pub const ERASING_SEEDS: std::ops::Range<u64> = 700..1000;
 pub const FIRST_ROLLOUT_SEED: u64 = 1_000_000_000;
 /// And those from this one on, the story of a jurisdiction.
 pub const FIRST_RESIDENCY_SEED: u64 = 2_000_000_000;
+/// And those from this one on, the story of an overload.
+pub const FIRST_FLOOD_SEED: u64 = 3_000_000_000;
 
 pub struct Outcome {
     pub coverage: Coverage,
@@ -83,6 +87,7 @@ fn play(seed: u64) -> (Duration, u64) {
     let flag = finished.clone();
     sim.spawn(async move |sim| {
         match seed {
+            FIRST_FLOOD_SEED.. => floods::run(&sim).await,
             FIRST_RESIDENCY_SEED.. => residency::run(&sim).await,
             FIRST_ROLLOUT_SEED.. => rollouts::run(&sim).await,
             _ => script::run(&sim, ERASING_SEEDS.contains(&(seed % 1000))).await,

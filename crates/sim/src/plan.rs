@@ -44,6 +44,8 @@ pub struct Plan {
     pub clients: u32,
     pub think_time: Duration,
     pub operator_gap: Duration,
+    /// In a storm, how long an edge that has calls is busy after each burst.
+    pub burst_time: Duration,
     pub edge: Config,
 }
 
@@ -78,6 +80,7 @@ impl Plan {
             clients: rng.random_range(2..=5),
             think_time: ms(pick(rng, &[100, 200, 500])),
             operator_gap: ms(pick(rng, &[300, 1000, 4000])),
+            burst_time: Duration::ZERO,
             edge: edge_config(rng, story, lakes.clone()),
             lakes,
         }

@@ -231,7 +231,8 @@ impl Driver {
         let (layout, Self { config, distances, .. }) = (&*self.layout.borrow(), self);
         let gone = &layout.nodes.keys().filter(|id| !up.contains(id)).copied().collect();
         let led = &led.iter().map(|(id, status)| (*id, status.members.clone())).collect();
-        Placement { layout, config, is_agreed: true, up, led, gone, distances }.changes()
+        let loops = &BTreeMap::new();
+        Placement { layout, config, is_agreed: true, up, led, gone, distances, loops }.changes()
     }
 
     async fn survey(&self) -> BTreeMap<GroupId, GroupStatus> {

@@ -37,7 +37,7 @@ pub async fn restart_in_turn(sim: &Sim, db: DbId, group: GroupId) {
 
 async fn restart(sim: &Sim, node: NodeId, group: GroupId) {
     join_all(groups(sim).into_iter().map(|group| recover_group(sim, group))).await;
-    sim.with(|world| world.with_core(node, Core::abdicate));
+    sim.with(|world| world.with_loops(node, Core::abdicate));
     until(sim, |world| world.has_handed_over(node)).await;
     sim.world().kill(node);
     // They may span regions.

@@ -95,11 +95,7 @@ impl Sim {
         self.with(|world| {
             let caller =
                 world.caller(OUTSIDE, to, Duration::from_secs(1), |_, it| _ = reply.send(it));
-            world.send(OUTSIDE, to, move |world| {
-                if let Some(status) = world.with_core(to, |core| core.node_call(call)) {
-                    world.answer(to, caller, status);
-                }
-            });
+            world.send(OUTSIDE, to, move |world| world.serve_node_call(to, &call, &caller));
         });
         replied.await.ok()?
     }

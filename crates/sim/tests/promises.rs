@@ -1,6 +1,8 @@
 //! A quick set of seeds, and for each promise the planted bugs that the simulation catches.
 
-use tidewater_sim::{Coverage, FIRST_RESIDENCY_SEED, FIRST_ROLLOUT_SEED, replay_command, run};
+use tidewater_sim::{
+    Coverage, FIRST_FLOOD_SEED, FIRST_RESIDENCY_SEED, FIRST_ROLLOUT_SEED, replay_command, run,
+};
 
 const QUICK_SEEDS: u64 = 200;
 
@@ -44,6 +46,14 @@ fn the_real_placement_keeps_residency_under_faults() {
 }
 
 #[test]
+fn the_promises_hold_under_an_overload() {
+    let reached = run_all(FIRST_FLOOD_SEED..FIRST_FLOOD_SEED + 20);
+    for path in ["overload: a keyed write was shed", "request: interactive transaction committed"] {
+        assert!(reached.contains_key(path), "no seed reached \"{path}\"");
+    }
+}
+
+#[test]
 fn the_promises_hold_under_faults() {
     let (mut reached, mut further) = (run_all(0..QUICK_SEEDS), QUICK_SEEDS..3 * QUICK_SEEDS);
     // Seeds that stopped reaching these would pass, and show nothing. Any change to a protocol deals
@@ -61,6 +71,9 @@ fn the_promises_hold_under_faults() {
         "counter: raft_steps parted",
         "counter: raft_steps recall",
         "counter: raft_steps truncate",
+        "edge: 1 loops",
+        "edge: 4 loops",
+        "edge: loops shared a sync",
         "ending: AnotherClustersStore",
         "ending: EdgesPutBack",
         "ending: LaggardMissesManyElections",
@@ -76,6 +89,7 @@ fn the_promises_hold_under_faults() {
         "ending: WrittenOff",
         "ending: WrittenOffWhileCutOff",
         "ending: a lost history under fast clocks",
+        "ending: a read at a deposed leader",
         "fault: CutLink",
         "fault: an edge that loses packets stood aside",
         "fault: copy interrupted",
@@ -96,6 +110,7 @@ fn the_promises_hold_under_faults() {
         "statement: SCHEMA_LOCKED",
         "update: finalized",
         "update: finalizer killed half way",
+        "write-off: the edges were told",
     ] {
         while !reached.contains_key(path) {
             assert!(!further.is_empty(), "no seed reached \"{path}\"");
@@ -140,6 +155,12 @@ mod planted {
     }
 
     #[test]
+    fn no_open_transaction_is_shed() {
+        let first = super::FIRST_FLOOD_SEED;
+        is_caught_among(first..first + 100, "shed-a-transaction", &["overload"]);
+    }
+
+    #[test]
     fn no_copy_leaves_its_jurisdiction() {
         plant(Some("cross-the-border"));
         for by in [" runs group ", " stays on "] {
@@ -156,6 +177,26 @@ mod planted {
         {
             is_caught(bug, &["P1", "P3"]);
         }
+    }
+
+    #[test]
+    fn p1_a_loop_acknowledges_nothing_before_the_shared_sync() {
+        is_caught("ack-before-the-shared-sync", &["P1", "P3"]);
+    }
+
+    #[test]
+    fn p1_a_segment_stays_while_any_loop_needs_it() {
+        is_caught("drop-another-loops-segment", &["P1", "P3"]);
+    }
+
+    #[test]
+    fn p3_a_term_is_shown_to_the_node_before_it_is_sent() {
+        is_caught("send-an-unshown-term", &["P3"]);
+    }
+
+    #[test]
+    fn p3_a_write_off_is_confirmed_once_every_loop_has_stopped() {
+        is_caught("answer-a-write-off-early", &["P3: node"]);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-/* What clients.patch and unlisted.patch call, in src/clients.rs, client_keys.rs and declared.rs. */
+/* What clients.patch and unlisted.patch call, in src/clients.rs, client_keys.rs, converted_rows.rs and declared.rs. */
 
 _Bool twTakeCollation(Column*, const char*);
 const char *twCollationOf(Parse*, const Expr*, Column*);
@@ -10,6 +10,7 @@ void twCheckFormerKeys(Parse*, Table*, int, int, u8);
 u8 twStartKeyCheck(Parse*, Index*, int, int, u8, _Bool, const Upsert*, int);
 void twCheckNewerKeys(Parse*, Table*, int, const int*, u8, const Upsert*);
 _Bool twFires(Parse*, const Trigger*, u8);
+int twRowFor(Parse*, const Trigger*, Table*, int, _Bool, int*);
 _Bool twIsHiddenKey(const FKey*);
 _Bool twIsUnlisted(const Index*);
 int twListedColumns(sqlite3*, const Table*);

@@ -32,6 +32,9 @@ void twRefuseAdoption(Parse*, const FKey*);
 /* src/declared.rs */
 Table *twAsDeclared(Parse*, Table*);
 
+/* src/estimates.rs */
+void twEstimate(Table*);
+
 /* src/keeping.rs */
 int twCountKept(IdList*);
 void twReplaceNulls(Parse*, Table*, int, u8);

@@ -13,7 +13,9 @@
 mod adoption;
 mod client_keys;
 pub mod clients;
+mod converted_rows;
 pub mod declared;
+pub mod estimates;
 mod keeping;
 pub mod limits;
 mod loading;
@@ -27,6 +29,7 @@ mod sys;
 pub mod text;
 mod unnoticed;
 mod upgrading;
+pub mod values;
 
 pub use adoption::guard_parents;
 pub use rowids::{picked_rowid, seed_rowids, spill_rowids};

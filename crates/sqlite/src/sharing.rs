@@ -12,6 +12,12 @@ pub fn set_changes(connection: &Connection, changes: u64, total: u64) {
     db.total_changes_mut().set(total as i64);
 }
 
+/// Call it before `SQLITE_FCNTL_RESET_CACHE`, which then has nothing to do. That would look through a table
+/// that is as large as the connection's cache has ever been.
+pub fn free_pages(connection: &Connection) {
+    Db::of(connection).free_pages();
+}
+
 /// It differs once SQLite has changed the schema that it holds in memory, or dropped it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LoadedSchema {

@@ -8,6 +8,7 @@ use crate::endpoint::Endpoint;
 use crate::failure::{failed, late, within};
 use crate::probe::OwedProbe;
 use crate::stragglers::{Kind, MayRace, Stragglers};
+use crate::throttle::{Throttle, is_first_in_line};
 use crate::tries::{Limit, Tries};
 use crate::uploads::Uploads;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
@@ -18,21 +19,27 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{fmt, io, sync::Arc, time::Duration};
 use tidewater_model::config::ClusterConfig;
 use tidewater_net::Net;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 /// As many as S3 lists or deletes in one request.
 const PAGE_KEYS: usize = 1000;
+/// A probe has 32 connections.
+const PROBES_AT_ONCE: usize = 16;
 
 /// Waits until the store answers, and refuses it unless it passes the [`probe`](crate::probe). A store
 /// that is too full for that may be read and freed, and takes no put until it has passed.
 pub async fn connect(net: &Net) -> io::Result<Arc<dyn ObjectStore>> {
     let config = net.config();
     let mut endpoints = Endpoint::all(&config, Some(net))?;
-    for (url, endpoint) in config.store.endpoints.iter().zip(&mut endpoints) {
+    let probe = async |(url, endpoint): (&String, &mut Endpoint)| {
         let alone = under_prefix(&config, vec![endpoint.clone()]);
         let refusal = |cause| io::Error::other(format!("can't use the store at {url}: {cause}"));
         endpoint.owed_probe = OwedProbe::unless_passed(alone).await.map_err(refusal)?.map(Arc::new);
-    }
+        io::Result::Ok(())
+    };
+    let probes = Vec::from_iter(config.store.endpoints.iter().zip(&mut endpoints).map(probe));
+    stream::iter(probes).buffer_unordered(PROBES_AT_ONCE).try_collect::<()>().await?;
     Ok(under_prefix(&config, endpoints))
 }
 
@@ -56,13 +63,15 @@ struct Client {
     endpoints: Arc<[Endpoint]>,
     uploads: Arc<Uploads>,
     stragglers: Arc<Stragglers>,
+    throttle: Arc<Throttle>,
     runtime: tokio::runtime::Handle,
 }
 
 impl Client {
     fn new(endpoints: Vec<Endpoint>) -> Self {
         let (uploads, runtime) = (Arc::new(Uploads::new()), tokio::runtime::Handle::current());
-        Self { endpoints: endpoints.into(), uploads, stragglers: Arc::default(), runtime }
+        let (stragglers, throttle) = (Arc::default(), Arc::new(Throttle::new()));
+        Self { endpoints: endpoints.into(), uploads, stragglers, throttle, runtime }
     }
 
     fn place(&self, key: &Path) -> usize {
@@ -83,7 +92,12 @@ impl Client {
         AbortOnDropHandle::new(task).await.map_err(failed)?
     }
 
-    async fn get_whole(self, key: Path, options: GetOptions) -> Result<GetResult> {
+    async fn get_whole(self, key: Path, options: GetOptions, is_first: bool) -> Result<GetResult> {
+        let asked = Instant::now();
+        let turn = match options.range {
+            Some(_) => Some(self.throttle.turn(is_first).await),
+            None => None,
+        };
         let endpoint = &self.endpoints[self.place(&key)];
         let get = async |time| {
             let get = || endpoint.request("get", endpoint.store.get_opts(&key, options.clone()));
@@ -99,7 +113,10 @@ impl Client {
             let payload = GetResultPayload::Stream(stream::iter([Ok(body)]).boxed());
             Ok(GetResult { payload, meta, range, attributes })
         };
-        Tries::up_to(options.extensions.get().copied()).repeat(get).await
+        let tries = Tries::up_to(options.extensions.get().copied());
+        let got = tries.repeat_get((&self.throttle, asked), get).await?;
+        turn.inspect(|_| self.throttle.note_served());
+        Ok(got)
     }
 
     async fn put_whole(self, key: Path, body: PutPayload, opts: PutOptions) -> Result<PutResult> {
@@ -158,7 +175,8 @@ impl Client {
     /// Other bytes prove nothing, as they may have replaced these.
     async fn find_own_put(self, key: Path, body: PutPayload) -> Result<PutResult> {
         let unknown = || failed("a put went unanswered, and may have taken effect");
-        let found = self.get_whole(key, GetOptions::default()).await.map_err(|_| unknown())?;
+        let found =
+            self.get_whole(key, GetOptions::default(), true).await.map_err(|_| unknown())?;
         let (e_tag, version) = (found.meta.e_tag.clone(), found.meta.version.clone());
         let is_own = found.bytes().await? == bytes::Bytes::from(body);
         is_own.then_some(PutResult { e_tag, version }).ok_or_else(unknown)
@@ -266,7 +284,7 @@ impl ObjectStore for Client {
 
     async fn get_opts(&self, key: &Path, options: GetOptions) -> Result<GetResult> {
         let limit = options.extensions.get().copied();
-        self.run(limit, self.clone().get_whole(key.clone(), options)).await
+        self.run(limit, self.clone().get_whole(key.clone(), options, is_first_in_line())).await
     }
 
     fn delete_stream(

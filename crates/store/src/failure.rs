@@ -64,6 +64,12 @@ pub(crate) fn http_status(error: &Error) -> Option<u16> {
     message.split_once("status code: ")?.1.get(..3)?.parse().ok()
 }
 
+/// Whether the store asks for fewer requests.
+pub(crate) fn is_throttling(error: &Error) -> bool {
+    matches!(error, Error::Generic { .. })
+        && (http_status(error) == Some(429) || error.to_string().contains("<Code>SlowDown<"))
+}
+
 /// Whether a put was refused for want of room: on the store's disks, or in a quota of MinIO or Ceph.
 pub(crate) fn is_full(error: &Error) -> bool {
     http_status(error) == Some(507) || error.to_string().contains("QuotaExceeded<")

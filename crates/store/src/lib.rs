@@ -14,6 +14,7 @@ mod objects;
 mod probe;
 mod service;
 mod stragglers;
+mod throttle;
 mod tries;
 mod uploads;
 
@@ -23,4 +24,5 @@ pub use keys::make_keys;
 pub use probe::{ProbeError, patiently, probe};
 pub use service::serve;
 pub use stragglers::MayRace;
+pub use throttle::first_in_line;
 pub use tries::Limit;

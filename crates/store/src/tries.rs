@@ -1,8 +1,10 @@
 //! How often a request is tried, and how long each try may take.
 
-use crate::failure::Failure;
+use crate::failure::{Failure, is_throttling};
+use crate::throttle::Throttle;
 use object_store::Error;
 use std::time::Duration;
+use tokio::time::Instant;
 
 /// How long a first try waits for an answer. One that gets none is followed by one more, with twice
 /// the time.
@@ -10,6 +12,11 @@ pub(crate) const ANSWER_TIME: Duration = Duration::from_secs(10);
 const MOST_TRIES: u32 = 4;
 /// The longest pause before a second try. It doubles for each later one.
 const PAUSE: Duration = Duration::from_millis(100);
+/// A get that is throttled goes on until the store has served no read of a file for this long.
+const THROTTLED_TIME: Duration = Duration::from_secs(30);
+/// However many others it serves.
+const MOST_THROTTLED_TRIES: u32 = 64;
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
 /// Among the `extensions` of a get or a put, it ends that sooner than usual.
 #[derive(Clone, Copy, Debug)]
@@ -61,11 +68,37 @@ impl Tries {
         }
         self.was_late |= failure == Failure::Late;
         self.are_in_doubt |= failure != Failure::Refused;
-        tracing::debug!(%error, "repeating a request to the store");
-        metrics::counter!("tidewater_store_repeats_total").increment(1);
-        let longest = PAUSE * (1 << (self.failed - 1));
-        tokio::time::sleep(rand::random_range(longest / 2..longest)).await;
+        pause(&error, self.failed).await;
         Ok(())
+    }
+
+    /// As [`Tries::repeat`], but throttling uses up time and no tries. The get was `asked` for before it
+    /// waited for its turn.
+    pub async fn repeat_get<T, Try: Future<Output = Result<T, Error>>>(
+        mut self,
+        (throttle, asked): (&Throttle, Instant),
+        attempt: impl Fn(Duration) -> Try,
+    ) -> Result<T, Error> {
+        let mut throttled = 0;
+        loop {
+            let sent = Instant::now();
+            match attempt(self.time()).await {
+                Err(error) if is_throttling(&error) => {
+                    throttle.note_refused(sent);
+                    throttled += 1;
+                    let is_hopeless = asked.max(throttle.served_at()).elapsed() >= THROTTLED_TIME;
+                    match self.limit {
+                        Some(_) => self.after(error).await?,
+                        None if is_hopeless || throttled == MOST_THROTTLED_TRIES => {
+                            return Err(error);
+                        }
+                        None => pause(&error, throttled).await,
+                    }
+                }
+                Err(error) => self.after(error).await?,
+                done => return done,
+            }
+        }
     }
 
     /// For a request that may take effect any number of times.
@@ -80,4 +113,11 @@ impl Tries {
             }
         }
     }
+}
+
+async fn pause(error: &Error, failed: u32) {
+    tracing::debug!(%error, "repeating a request to the store");
+    metrics::counter!("tidewater_store_repeats_total").increment(1);
+    let longest = LONGEST_PAUSE.min(PAUSE.saturating_mul(2u32.saturating_pow(failed - 1)));
+    tokio::time::sleep(rand::random_range(longest / 2..longest)).await;
 }

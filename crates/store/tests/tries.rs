@@ -192,3 +192,17 @@ async fn a_listing_that_breaks_off_goes_on_where_it_was() {
     let listed: Vec<_> = store.list(None).map_ok(|it| it.location).try_collect().await.unwrap();
     assert_eq!(listed, keys);
 }
+
+#[tokio::test(start_paused = true)]
+async fn throttled_reads_slow_down_and_fail_only_once_none_is_served() {
+    let ((store, next), key) = (scripted(), Path::from("a"));
+    store.put(&key, "abc".into()).await.unwrap();
+    let reads = || futures::future::join_all((0..200).map(|_| store.get_range(&key, 1..2)));
+    next(&[vec![SLOW_DOWN; 9], vec![Fate::Done; 2]].concat().repeat(200));
+    assert!(reads().await.into_iter().all(|it| it.unwrap() == "b"));
+
+    next(&[SLOW_DOWN; 100_000]);
+    let began = Instant::now();
+    assert!(reads().await.iter().all(Result::is_err));
+    assert!((30..35).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+}

@@ -3,6 +3,7 @@
 mod check_backup;
 mod demo;
 mod earlier;
+mod huge_pages;
 mod init;
 mod kernel;
 mod leases;

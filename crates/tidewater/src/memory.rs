@@ -21,6 +21,9 @@ pub fn start_budget(config: &ClusterConfig, role: Role) -> io::Result<()> {
     let budget =
         if role == Role::Edge { config.edge.query_memory } else { config.lake.query_memory };
     MEMORY.set_limit(budget.as_u64() as usize);
+    if role == Role::Edge {
+        crate::huge_pages::start()?;
+    }
     let purge = || loop {
         MEMORY.wait_until_much_is_freed();
         give_back_free_memory();

@@ -103,7 +103,8 @@ async fn start(net: Net) -> Result<Option<Running>> {
     if let Some(edge) = edge.clone().filter(|_| authority.needs_tokens()) {
         tokio::spawn(crate::earlier::take_from_homes(edge, revocations.clone()));
     }
-    let control = tidewater_control::Control::start(router.clone());
+    let pairs = edge.as_ref().map_or(1, |edge| edge.pairs_of_groups(&net));
+    let control = tidewater_control::Control::start(router.clone(), pairs);
     let spreading = revocations.clone();
     control.spread_erasures_with(move |db| {
         let revocations = spreading.clone();
@@ -165,11 +166,11 @@ async fn start(net: Net) -> Result<Option<Running>> {
     }
     let (had_homes, checked) = (edge.as_ref().is_some_and(|edge| edge.had_homes), edge.clone());
     control.become_ready(had_homes, move || checked.as_ref().map_or(Ok(()), Edge::check_fitness));
-    let loop_parts = edge.as_ref().map(Edge::front_parts).transpose()?;
-    let (seats, front) =
+    let loop_parts = edge.as_ref().map(Edge::front_parts).unwrap_or_default();
+    let (seats, fronts) =
         tidewater_gateway::serve(net.clone(), router, revocations, routes, loop_parts).await?;
-    if let Some((edge, front)) = edge.as_ref().zip(front) {
-        edge.open_front(front);
+    if let Some(edge) = &edge {
+        edge.open_fronts(fronts);
     }
     Ok(Some(Running { net, control, seats, queries, edge }))
 }
@@ -177,7 +178,7 @@ async fn start(net: Net) -> Result<Option<Running>> {
 fn runtime(config: &ClusterConfig, me: &NodeConfig) -> Result<Runtime> {
     let cores = std::thread::available_parallelism()?.get();
     let workers = match me.role {
-        // The loop has a thread of its own.
+        // Loops have threads of their own, and one of those is always at work.
         Role::Edge => config.edge.threads.map_or(cores, usize::from).max(2) - 1,
         Role::Lake => cores.clamp(2, LAKE_THREADS),
         Role::Store => 2,

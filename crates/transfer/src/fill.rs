@@ -121,6 +121,9 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
     for table in made.iter().filter(|it| trial.is_some() && it.has_counter() && !had_counter(it)) {
         sink(bare(starting_counter(app, &table.name)?))?;
     }
+    if file.table_exists(Some("main"), "sqlite_stat1").map_err(unreadable)? {
+        sink(bare("ANALYZE"))?;
+    }
     trial.map_or(Ok(()), |trial| trial.finish(file))
 }
 

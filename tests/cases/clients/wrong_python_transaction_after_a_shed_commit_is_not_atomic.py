@@ -3,25 +3,23 @@
 # T1, T2, P2. A request that is refused before it is parsed is answered by hrana/src/http.rs
 # (`unread`), which takes its batch for `Outline::Statement(None)`. So the COMMIT fails as a command,
 # `get_autocommit` says false, and the stream closes. The client never hears that the transaction has
-# ended, and sends no BEGIN for its next block. The edge sheds as 4,096 requests wait for the database.
+# ended, and sends no BEGIN for its next block. The edge sheds as unfinished requests fill the
+# database's places, and those that are kept for open transactions too.
 
-import json
 import resource
+import select
 import socket
 import sys
 from urllib.parse import urlsplit
 
-from clients_kit import CLOSE, python_client
-from edge_kit import Stream, attempt, execute
+from clients_kit import python_client
+from edge_kit import Stream, attempt
 from harness import Failure, cluster, finish, until
 from nodes import leader, through
 
 most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
 resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-BODY = json.dumps({"requests": [execute("DELETE FROM notes WHERE 0"), CLOSE]})
-WRITE = (
-    f"POST /db/acme/v2/pipeline HTTP/1.1\r\nHost: x\r\nContent-Length: {len(BODY)}\r\n\r\n{BODY}"
-)
+WRITE = "POST /db/acme/v2/pipeline HTTP/1.1\r\nHost: x\r\nContent-Length: 99999\r\n\r\n"
 
 with cluster("--lakes", 1) as c:
     c.create("acme")
@@ -33,14 +31,18 @@ with cluster("--lakes", 1) as c:
     c = through(c, leader(c, "acme"))
     address = ("127.0.0.1", urlsplit(c.url).port)
     crowd = [
-        socket.create_connection(address) for _ in range(0 if "--control" in sys.argv else 4200)
+        socket.create_connection(address) for _ in range(0 if "--control" in sys.argv else 5200)
     ]
     client = python_client(c, "acme")
     client.execute("INSERT INTO notes VALUES ('first')")
     for other in crowd:
         other.sendall(WRITE.replace("Host: x", f"Host: {urlsplit(c.url).netloc}").encode())
     if crowd:
-        assert until(lambda: "too many requests" in str(attempt(c, "acme", "SELECT 1", 0)), 3)
+        # Only a request that finds no place at all is refused before its body has come.
+        replies = select.poll()
+        for other in crowd:
+            replies.register(other, select.POLLIN)
+        assert replies.poll(4000), "no request was refused"
     try:
         client.end("COMMIT")
         assert not crowd, "the COMMIT was not shed"

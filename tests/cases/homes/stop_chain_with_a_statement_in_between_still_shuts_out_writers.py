@@ -1,6 +1,6 @@
 """A client never lets go of the lock if a statement lies between COMMIT and BEGIN, or it chains by savepoints.
 
-Promise: L10. Cause: a home runs a request in one piece.
+Promise: L10. Cause: a home runs a request in one piece. So it has to roll the new transaction back.
 With --control, the statement that ends the transaction has a request of its own.
 """
 
@@ -8,7 +8,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from edge_kit import Stream, attempt
+from edge_kit import Stream, attempt, loses_its_turn
 from harness import cluster, finish
 
 INSERT: str = "INSERT INTO jobs VALUES (1)"
@@ -33,7 +33,7 @@ with cluster("--lakes", 1) as c, ThreadPoolExecutor() as pool:
                 s.must(chain[0])
                 s.must(*chain[1:], INSERT)
             else:
-                s.must(*chain, INSERT)
+                loses_its_turn(s, s.send(*chain, INSERT), chain[-1], INSERT)
         return "" if other.result() == [] else f"beside {chain}: {other.result()}. "
 
     told: str = "".join(pool.map(starves, range(len(CHAINS)), CHAINS))

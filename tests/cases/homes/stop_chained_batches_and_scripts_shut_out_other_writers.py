@@ -3,7 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from edge_kit import Stream, attempt, execute
+from edge_kit import Stream, attempt
 from harness import Json, cluster, finish
 
 INSERT, FAULTY = "INSERT INTO jobs VALUES (1)", "INSERT INTO missing VALUES (1)"
@@ -31,6 +31,15 @@ def told(stream: Stream, request: Json) -> str:
         pairs = zip(steps["step_results"], steps["step_errors"], strict=True)
         marks = "".join("+" if rows else "!" if error else "-" for rows, error in pairs)
     return marks + (" closed" if state["response"]["is_autocommit"] else " open")
+
+
+def errors(stream: Stream, request: Json) -> list[str]:
+    """The codes with which it or its steps failed."""
+    [result] = stream.post([request])
+    if result["type"] != "ok":
+        return [result["error"]["code"]]
+    steps = result["response"].get("result", {}).get("step_errors", [])
+    return [error["code"] for error in steps if error]
 
 
 FAILED = {"type": "error", "step": 0}
@@ -75,9 +84,13 @@ with cluster("--lakes", 1) as c, ThreadPoolExecutor() as pool:
     for chain in CHAINS:
         stream.must("BEGIN", INSERT)
         other = pool.submit(attempt, c, "acme", "INSERT INTO jobs VALUES (2)", 0)
-        while not other.done():
-            assert "!" not in told(stream, chain)
-        stream.post([execute("COMMIT")])
+        # Its new transaction is rolled back once the other has waited 5 s, and no sooner.
+        began = time.monotonic()
+        while not (codes := errors(stream, chain)) and not other.done():
+            pass
+        codes = codes or errors(stream, chain)
+        assert set(codes) == {"CONFLICT"} and time.monotonic() > began + 4, codes
+        stream.post([{"type": "close"}])
         if other.result() != []:
             finish(False, f"beside a {chain['type']}, another write got {other.result()}")
     finish(True, "the other writer had its turn")

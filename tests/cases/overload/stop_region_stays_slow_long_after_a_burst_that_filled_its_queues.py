@@ -3,7 +3,8 @@
 Each edge has half a core, and the region is offered 85% of what it can serve. For 8 s it gets six times
 that. No edge stands aside, and the region goes on serving all that it can.
 
-Cause: requests wait in order of arrival for up to 10 s, so that backlog drains only by the 15% to spare.
+Cause: these reads run on workers, where no deadline covers them. An edge runs 256 at once, however few
+cores it has, and that backlog drains only by the 15% to spare.
 
 With --control, there is no burst.
 """

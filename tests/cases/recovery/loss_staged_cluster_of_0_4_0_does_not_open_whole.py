@@ -4,13 +4,12 @@
 
 import json
 import shutil
-import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
-from harness import CHECKOUT, Cluster, Failure, call, cluster, finish, now, until
-from known_kit import unpack_release
+from harness import Cluster, Failure, call, cluster, finish, now, until
+from known_kit import pack_release, unpack_release
 from live_kit import TURSO_JS, Phone
 
 FIXTURE = "staged/0.4.0"
@@ -55,14 +54,7 @@ def fill(c: Cluster) -> str:
 def write(folder: Path) -> None:
     with cluster(*OPTIONS, folder=folder) as c:
         (folder / "moment.json").write_text(json.dumps(fill(c)))
-    config = folder / "cluster.toml"
-    config.write_text(config.read_text().replace(f"{folder}/", ""))
-    # No key is kept, so the cluster's id, which comes from one, is written down.
-    (folder / "keys/cluster.id").write_text((folder / "us-east-1/cluster").read_text().split()[0])
-    left_out = ["keys/*.key", "keys/*.pem", "*/ballast", "logs", "cluster.json"]
-    archive = CHECKOUT / f"crates/tidewater/tests/fixtures/{FIXTURE}.tar.gz"
-    words = ["tar", "-C", str(folder), "-czf", str(archive)]
-    subprocess.run([*words, *(f"--exclude=./{name}" for name in left_out), "."], check=True)
+    pack_release(FIXTURE, folder)
 
 
 def answer(c: Cluster, path: str) -> object:

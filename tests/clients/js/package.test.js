@@ -191,6 +191,19 @@ test("repeats of refused requests are held to a budget, and all get through afte
   assert.ok(refused <= REQUESTS + 1000 + REFUSING_MS / 10 + 1, `${refused} were refused`);
 });
 
+test("a request that an overloaded home has refused waits before it is sent again", async (t) => {
+  /** @type {number[]} */
+  const posts = [];
+  const server = http2.createServer((_, reply) => {
+    if (posts.push(performance.now()) > 1) return void reply.end("{}");
+    reply.writeHead(503).end('{"overloaded":true,"code":"UNAVAILABLE"}');
+  });
+  const [url, fetch] = [`${await listen(t, server)}/db/a/v1/execute`, createFetch()];
+  t.after(fetch.close);
+  assert.equal((await fetch(url, { method: "POST", body: "{}" })).status, 200);
+  assert.ok(posts.length === 2 && posts[1] - posts[0] > 70, String(posts));
+});
+
 test("a transaction goes on while more writes wait for it than a connection carries", async () => {
   const [db, fetch] = [await withEntries(), createFetch()];
   const client = createOwnClient({ ...db, fetch, concurrency: 2000 });

@@ -45,9 +45,10 @@ impl Computed {
     fn batches(&self, reader: &Reader, scan: Scan) -> Batches {
         let rows = scan.rows;
         match self {
-            Self::Columns(generator) => generator
-                .clone()
-                .extend(SharedScan::new(reader.clone(), scan, Vec::new()).part(0, 1).boxed(), rows),
+            Self::Columns(generator) => generator.clone().extend(
+                SharedScan::new(reader.clone(), scan, Vec::new(), false).part(0, 1).boxed(),
+                rows,
+            ),
             Self::View(view) => view.clone().rows(reader.clone(), scan, <_>::default()),
         }
     }

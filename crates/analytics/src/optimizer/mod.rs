@@ -24,6 +24,7 @@ mod repeats;
 mod sharing;
 mod skipping;
 mod slow_windows;
+mod tallying;
 mod uniqueness;
 mod window_keys;
 
@@ -40,6 +41,7 @@ pub use loops::{LeftSide, let_loops_spill, loop_too_large};
 pub use pause::Pause;
 pub use repeats::without_repeated_keys;
 pub use slow_windows::cancellable;
+pub use tallying::Tallying;
 pub use uniqueness::HiddenKey;
 pub use window_keys::with_plain_window_keys;
 
@@ -123,6 +125,7 @@ pub fn physical_rules(
     let covers_merge_joins = !planted("projections-into-merge-joins");
     rules.insert(after + 1, Arc::new(forget::Forgetting { covers_merge_joins }));
     rules.insert(after + 2, Arc::new(offsets::Offsets));
+    rules.insert(after + 1, Arc::new(Tallying));
     rules.insert(0, Arc::new(skipping::Skipping));
     rules.push(Arc::new(long_limits::LongLimits));
     rules.push(Arc::new(loops::Looping));

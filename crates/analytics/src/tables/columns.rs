@@ -14,7 +14,7 @@ use datafusion::common::{Result, internal_err};
 use serde::{Deserialize, Serialize};
 use std::sync::LazyLock;
 use tidewater_lake::layout::{Envelope, Shred};
-use tidewater_lake::{App, DELETED_DATABASES};
+use tidewater_lake::{App, COUNT_COLUMN, DELETED_DATABASES};
 use tidewater_model::record::Cause;
 use tidewater_model::schema::{self, Generated, Table};
 use tidewater_model::updates::Since;
@@ -47,6 +47,8 @@ pub enum Source {
     },
     /// Its values are converted to its declared type, and some may not fit.
     Declared(Since<4, Reading>),
+    /// How many of the table's rows this one stands for. See [`crate::optimizer::Tallying`].
+    Count(Since<4, ()>),
 }
 
 /// The table's own columns, then Tidewater's. `_db_id`, `_rowid`, `_seq` and `_cause` are there only if
@@ -173,7 +175,8 @@ impl Column {
     }
 
     pub fn field(&self) -> Field {
-        let is_known = matches!(self.source, Source::Envelope(it) if it != Envelope::Cause);
+        let is_known = matches!(self.source, Source::Envelope(it) if it != Envelope::Cause)
+            || matches!(self.source, Source::Count(_));
         Field::new(&self.name, self.source.data_type(), !is_known)
     }
 }
@@ -181,7 +184,7 @@ impl Column {
 impl Source {
     pub fn shreds(&self) -> &[Shred] {
         match self {
-            Self::Envelope(_) => &[],
+            Self::Envelope(_) | Self::Count(_) => &[],
             Self::Typed(shred) => std::slice::from_ref(shred),
             Self::Widened(shreds) => shreds,
             Self::Mixed(shreds) | Self::Fitted { shreds, .. } => shreds,
@@ -202,7 +205,7 @@ impl Source {
         match self {
             Self::Envelope(Envelope::DbName | Envelope::Op | Envelope::Cause) => DataType::Utf8View,
             Self::Envelope(Envelope::Time) => Envelope::Time.field().data_type().clone(),
-            Self::Envelope(_) => DataType::Int64,
+            Self::Envelope(_) | Self::Count(_) => DataType::Int64,
             Self::Typed(shred) => match shred.class {
                 StorageClass::Integer => DataType::Int64,
                 StorageClass::Real => DataType::Float64,
@@ -251,6 +254,7 @@ impl Source {
             }
             Self::Envelope(column) => cast(stored(column.name())?, &self.data_type())?,
             Self::Declared(reading) => reading.read(batch, None)?,
+            Self::Count(_) => stored(COUNT_COLUMN)?.clone(),
             Self::Typed(shred) => cast(stored(&shred.name())?, &self.data_type())?,
             Self::Widened([integers, reals]) => {
                 let integers = cast(stored(&integers.name())?, &DataType::Float64)?;

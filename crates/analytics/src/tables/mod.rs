@@ -12,6 +12,7 @@ mod rekeyed;
 mod remade;
 mod scan;
 mod slices;
+mod steps;
 mod twins;
 mod written;
 
@@ -26,4 +27,5 @@ pub use remade::{Since, Unseen};
 pub use scan::{LakeScan, SMALL_BATCH_ROWS, ScanSpec};
 pub(crate) use slices::leaf_methods;
 pub use slices::{MOST_ROWS, Slice, leaf_properties};
+pub use steps::{Cursor, Step, steps_of};
 pub use written::{Written, stored};

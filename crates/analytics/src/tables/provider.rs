@@ -26,7 +26,9 @@ use std::fmt;
 use std::sync::Arc;
 use tidewater_lake::layout::Envelope;
 use tidewater_lake::{ALL_DATABASES, AddedDefault, App, Focus, Lake, Rows, Scan, View};
+use tidewater_model::record::Cause;
 use tidewater_model::schema::Table;
+use tidewater_model::updates::Since;
 use tidewater_model::{ColumnId, DbId, Error, ShardId, SnapshotId, StorageClass, TableId};
 use tidewater_schema::retyped_columns;
 use tidewater_schema::sql::Tokens;
@@ -405,6 +407,14 @@ impl TableProvider for LakeTable {
         let numbered = bounds.ids.filter(|_| self.envelope_named("_db_id").is_some());
         scan.focus.databases = in_both(named, numbered).map(Arc::new);
         let feed_key = self.check_feed(&mut scan).await.map_err(from_lake)?;
+        // A feed's check must see every change.
+        if let Some(names) = &bounds.causes
+            && self.envelope_named("_cause").is_some()
+            && feed_key.is_none()
+        {
+            let causes = Cause::ALL.into_iter().filter(|it| names.contains(it.name())).collect();
+            scan.focus.causes = Since::new(self.reader.lake.last_seen_head().version, causes);
+        }
         let ids: Vec<_> = scan.shreds.iter().map(|shred| shred.column).collect();
         let computed = self.computed(&ids, &mut scan).await.map_err(from_lake)?;
         let read = match &computed {

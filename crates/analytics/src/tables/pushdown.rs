@@ -14,6 +14,7 @@ use tidewater_model::{DbId, SnapshotId, Timestamp};
 pub struct Bounds {
     pub names: Option<BTreeSet<String>>,
     pub ids: Option<BTreeSet<DbId>>,
+    pub causes: Option<BTreeSet<String>>,
     pub after_snapshot: Option<SnapshotId>,
     pub after_time: Option<Timestamp>,
     last_snapshot: Option<i64>,
@@ -27,6 +28,7 @@ impl Bounds {
         for filter in filters {
             let name = |value: &ScalarValue| Some(value.try_as_str()??.to_owned());
             bounds.names = in_both(bounds.names, one_of(filter, "_db", name));
+            bounds.causes = in_both(bounds.causes, one_of(filter, "_cause", name));
             bounds.ids = in_both(bounds.ids, one_of(filter, "_db_id", database_id));
             bounds.last_snapshot = least(bounds.last_snapshot, at_most(filter, "_snapshot"));
             bounds.last_time = least(bounds.last_time, at_most(filter, "_time"));

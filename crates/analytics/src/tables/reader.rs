@@ -16,7 +16,7 @@ use moka::future::Cache;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_lake::layout::Shred;
-use tidewater_lake::{ALL_DATABASES, Cut, Focus, Lake, Picked, Rows, Scan};
+use tidewater_lake::{ALL_DATABASES, Cut, Focus, Lake, Picked, Rows, Scan, Undecoded, once_each};
 use tidewater_model::{
     AppId, Code, ColumnId, Error, ShardId, SnapshotId, TableId, Timestamp, Version,
 };
@@ -27,7 +27,7 @@ const CACHED_PICK_BYTES: u64 = 256 << 20;
 const IDLE_TIME: Duration = Duration::from_secs(600);
 const CACHED_FACTS: u64 = 1024;
 /// Row groups that each partition fetches ahead, to hide the store's latency.
-const READ_AHEAD: usize = 4;
+pub(super) const READ_AHEAD: usize = 4;
 
 type CutAndErasures = (Cut, SnapshotId);
 /// Whether the lake was finalized, the released version, and when that and the staged one were published.
@@ -39,6 +39,8 @@ type Picks = Arc<Vec<Picked>>;
 pub struct Reader {
     pub lake: Lake,
     pub disk: Arc<DiskManager>,
+    /// What all of the node's queries share.
+    pub memory_bytes: usize,
     pub views: moka::sync::Cache<(AppId, Version, Timestamp), Arc<[AppView]>>,
     pub declarations: moka::sync::Cache<SchemaAt, Arc<Declarations>>,
     /// What some computed columns of a table or a view hold.
@@ -54,7 +56,7 @@ pub fn compacted_away() -> Error {
 }
 
 impl Reader {
-    pub fn new(lake: Lake, disk: Arc<DiskManager>) -> Self {
+    pub fn new(lake: Lake, disk: Arc<DiskManager>, memory_bytes: usize) -> Self {
         let weigh = |key: &Vec<u8>, picks: &Picks| {
             let bytes: usize = picks.iter().map(Picked::memory_bytes).sum();
             u32::try_from(key.len() + bytes + 256).unwrap_or(u32::MAX)
@@ -64,6 +66,7 @@ impl Reader {
         Self {
             lake,
             disk,
+            memory_bytes,
             views: views.time_to_idle(IDLE_TIME).build(),
             declarations: moka::sync::Cache::builder()
                 .max_capacity(CACHED_FACTS)
@@ -107,24 +110,25 @@ impl Reader {
         }
     }
 
-    async fn read(&self, scan: &Scan, file: &Picked, group: usize) -> Result<Vec<RecordBatch>> {
-        if scan.envelope.is_empty() && scan.shreds.is_empty() {
-            let count = picked_rows(file, group);
-            let options = RecordBatchOptions::new().with_row_count(Some(count));
-            return Ok(vec![RecordBatch::try_new_with_options(scan.schema(), vec![], &options)?]);
-        }
-        let batches = self.lake.read_picked(scan, file, group).await.map_err(from_lake)?;
-        if batches.is_none() {
+    /// The lake gives `None` for a file that compaction has replaced.
+    fn unless_gone<T>(&self, read: Result<Option<T>, Error>) -> Result<T> {
+        read.map_err(from_lake)?.ok_or_else(|| {
             // Whatever else was picked before that compaction is as stale.
             self.picks.invalidate_all();
-        }
-        batches.ok_or_else(|| from_lake(compacted_away()))
+            from_lake(compacted_away())
+        })
     }
 }
 
-fn picked_rows(file: &Picked, group: usize) -> usize {
-    let rows = &file.row_groups[group];
-    file.keep.slice(rows.start, rows.len()).count_set_bits()
+/// The place of a file in a pick, and of a row group in that file.
+pub(super) type Group = (usize, usize);
+
+/// Those that have picked rows.
+pub(super) fn groups_in(picks: &[Picked]) -> impl Iterator<Item = Group> {
+    picks.iter().enumerate().flat_map(|(file, picked)| {
+        let groups = (0..picked.row_groups.len()).filter(|it| picked.rows_in(*it) > 0);
+        groups.map(move |group| (file, group))
+    })
 }
 
 fn key(scan: &Scan) -> Vec<u8> {
@@ -140,12 +144,54 @@ pub struct SharedScan {
     scan: Scan,
     /// The columns that are read as one type.
     plain: Vec<Shred>,
+    /// Whether each row comes with its count.
+    is_tally: bool,
     picks: OnceCell<Picks>,
+    groups: OnceCell<Vec<Group>>,
 }
 
 impl SharedScan {
-    pub fn new(reader: Reader, scan: Scan, plain: Vec<Shred>) -> Arc<Self> {
-        Arc::new(Self { reader, scan, plain, picks: OnceCell::new() })
+    pub fn new(reader: Reader, scan: Scan, plain: Vec<Shred>, is_tally: bool) -> Arc<Self> {
+        Arc::new(Self {
+            reader,
+            scan,
+            plain,
+            is_tally,
+            picks: OnceCell::new(),
+            groups: OnceCell::new(),
+        })
+    }
+
+    pub(super) async fn picks(&self) -> Result<&[Picked]> {
+        let picks = self.picks.get_or_try_init(|| self.reader.pick(&self.scan)).await;
+        Ok(picks.map_err(from_lake)?)
+    }
+
+    pub(super) async fn fetch(&self, (file, group): Group) -> Result<Undecoded> {
+        let picked = &self.picks().await?[file];
+        self.reader.unless_gone(self.reader.lake.fetch_picked(&self.scan, picked, group).await)
+    }
+
+    /// Every batch that is read must pass this.
+    pub(super) async fn check(&self, (file, group): Group, batch: &RecordBatch) -> Result<()> {
+        let from = (&self.picks().await?[file], group);
+        self.reader.lake.check_text(&self.scan, from, &self.plain, batch).await.map_err(from_lake)
+    }
+
+    async fn read(self: Arc<Self>, (file, group): Group) -> Result<Vec<RecordBatch>> {
+        let (Self { reader, scan, .. }, picked) = (&*self, &self.picks().await?[file]);
+        let batches = if self.is_tally {
+            reader.unless_gone(reader.lake.tally_picked(scan, picked, group).await)?
+        } else if scan.envelope.is_empty() && scan.shreds.is_empty() {
+            let options = RecordBatchOptions::new().with_row_count(Some(picked.rows_in(group)));
+            vec![RecordBatch::try_new_with_options(scan.schema(), vec![], &options)?]
+        } else {
+            reader.unless_gone(reader.lake.read_picked(scan, picked, group).await)?
+        };
+        for batch in &batches {
+            self.check((file, group), batch).await?;
+        }
+        Ok(batches)
     }
 
     /// The rows of every `parts`th row group, from the `part`th. The first part also has the changes
@@ -157,28 +203,15 @@ impl SharedScan {
     ) -> impl Stream<Item = Result<RecordBatch>> + Send {
         let restated = (part == 0 && self.scan.rows != Rows::Live)
             .then(|| self.reader.lake.restated(self.scan.clone()).map_err(from_lake));
-        let restated = stream::iter(restated).flatten().map_ok(|batch| vec![batch]);
+        let is_tally = self.is_tally;
+        let restated = stream::iter(restated).flatten();
+        let restated = restated.map_ok(move |it| vec![if is_tally { once_each(it) } else { it }]);
         let reads = async move {
-            let picks = self.picks.get_or_try_init(|| self.reader.pick(&self.scan)).await;
-            let picks = picks.map_err(from_lake)?.clone();
-            let groups = picks.iter().enumerate().flat_map(|(file, picked)| {
-                let groups = (0..picked.row_groups.len()).filter(|it| picked_rows(picked, *it) > 0);
-                groups.map(move |group| (file, group))
+            let groups = self.groups.get_or_try_init(|| async {
+                Result::<_>::Ok(Vec::from_iter(groups_in(self.picks().await?)))
             });
-            let groups: Vec<_> = groups.skip(part).step_by(parts).collect();
-            let reads = stream::iter(groups).map(move |(file, group)| {
-                let (shared, picks) = (self.clone(), picks.clone());
-                async move {
-                    let Self { reader, scan, plain, .. } = &*shared;
-                    let batches = reader.read(scan, &picks[file], group).await?;
-                    for batch in &batches {
-                        let checked =
-                            reader.lake.check_text(scan, (&picks[file], group), plain, batch);
-                        checked.await.map_err(from_lake)?;
-                    }
-                    Ok::<_, DataFusionError>(batches)
-                }
-            });
+            let groups = Vec::from_iter(groups.await?.iter().copied().skip(part).step_by(parts));
+            let reads = stream::iter(groups).map(move |group| self.clone().read(group));
             Ok::<_, DataFusionError>(reads.buffer_unordered(READ_AHEAD))
         };
         // With its files cached a scan never waits, and would keep its thread from other queries,

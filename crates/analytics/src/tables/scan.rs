@@ -1,12 +1,15 @@
 //! The operator that reads a table from the lake.
 
 use super::rekeyed::FeedKey;
-use super::{Column, Namesakes, Reader, SharedScan, Slice, Source, leaf_methods, leaf_properties};
+use super::{
+    Column, Cursor, Namesakes, Reader, SharedScan, Slice, Source, Step, leaf_methods,
+    leaf_properties,
+};
 use crate::computed::Computed;
 use crate::errors::from_lake;
-use datafusion::arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
-use datafusion::arrow::compute::BatchCoalescer;
-use datafusion::arrow::datatypes::{Schema, SchemaRef};
+use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use datafusion::arrow::compute::{BatchCoalescer, concat_batches, sum};
+use datafusion::arrow::datatypes::{Int64Type, Schema, SchemaRef};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, Statistics};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -17,10 +20,15 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Arc;
-use tidewater_lake::{Rows, Scan};
+use tidewater_lake::layout::{Envelope, Shred};
+use tidewater_lake::{COUNT_COLUMN, Rows, Scan};
 
 /// With this batch size, scans keep to it. Otherwise a batch is a row group.
 pub const SMALL_BATCH_ROWS: usize = 1024;
+/// Each small file gives a batch, and each batch costs every operator above as much as hundreds of rows.
+const FEW_ROWS: usize = 512;
+const JOINED_BATCHES: usize = 32;
+const JOINED_BYTES: usize = 1 << 20;
 
 /// All that any lake node needs to run the scan.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,13 +51,22 @@ impl ScanSpec {
     pub fn is_all_live_rows(&self) -> bool {
         self.scan.rows == Rows::Live && !self.is_narrowed && !self.in_stored_order
     }
+
+    /// The columns that are read as one type.
+    fn plain_shreds(&self) -> Vec<Shred> {
+        let typed = self.columns.iter().filter(|it| matches!(it.source, Source::Typed(_)));
+        typed.flat_map(|it| it.source.shreds()).copied().collect()
+    }
 }
 
+#[derive(Clone)]
 pub struct LakeScan {
     pub reader: Reader,
     pub spec: Arc<ScanSpec>,
     /// Each with the partition that is to pick its rows.
     scans: Vec<(usize, Arc<SharedScan>)>,
+    /// It has no slices then, and gives the rows of this step.
+    step: Option<(Arc<Cursor>, Step)>,
     properties: Arc<PlanProperties>,
 }
 
@@ -57,18 +74,35 @@ impl LakeScan {
     pub fn new(reader: Reader, spec: ScanSpec) -> Self {
         let schema = Schema::new(spec.columns.iter().map(Column::field).collect::<Vec<_>>());
         let properties = leaf_properties(schema.into(), spec.partitions);
-        let typed = spec.columns.iter().filter(|it| matches!(it.source, Source::Typed(_)));
-        let plain: Vec<_> = typed.flat_map(|it| it.source.shreds()).copied().collect();
+        let plain = spec.plain_shreds();
+        let is_tally = spec.columns.iter().any(|it| matches!(it.source, Source::Count(_)));
         let mut scans = Vec::new();
         for picker in 0..spec.partitions {
             let share =
                 Slice::joined(Slice::share(&spec.slices, picker, spec.partitions), u64::MAX);
             let shared = |it: &Slice| {
-                (picker, SharedScan::new(reader.clone(), it.of(&spec.scan), plain.clone()))
+                (
+                    picker,
+                    SharedScan::new(reader.clone(), it.of(&spec.scan), plain.clone(), is_tally),
+                )
             };
             scans.extend(share.iter().map(shared));
         }
-        Self { scans, reader, spec: spec.into(), properties }
+        Self { scans, reader, spec: spec.into(), step: None, properties }
+    }
+
+    /// Picks a slice's rows, which can then be read [a step at a time](Self::at).
+    pub async fn cursor(&self, slice: &Slice, context: &TaskContext) -> Result<Arc<Cursor>> {
+        let mut scan = slice.of(&self.spec.scan);
+        if !scan.envelope.contains(&Envelope::DbId) {
+            scan.envelope.insert(0, Envelope::DbId);
+        }
+        let plain = self.spec.plain_shreds();
+        Cursor::open(SharedScan::new(self.reader.clone(), scan, plain, false), context).await
+    }
+
+    pub fn at(&self, cursor: Arc<Cursor>, step: Step) -> Self {
+        Self { step: Some((cursor, step)), ..self.clone() }
     }
 
     fn batches(&self, partition: usize) -> BoxStream<'static, Result<RecordBatch>> {
@@ -107,7 +141,9 @@ impl LakeScan {
     }
 
     fn unchecked_batches(&self, partition: usize) -> BoxStream<'static, Result<RecordBatch>> {
-        if self.spec.in_stored_order {
+        if let Some((cursor, step)) = self.step.clone() {
+            return with_small_ones_joined(cursor.rows(step).boxed());
+        } else if self.spec.in_stored_order {
             let (lake, scan) = (self.reader.lake.clone(), self.spec.scan.clone());
             let slices = stream::iter(self.spec.slices.clone());
             return slices.flat_map(move |it| lake.scan(it.of(&scan))).map_err(from_lake).boxed();
@@ -118,8 +154,30 @@ impl LakeScan {
         let (before, own) = self.scans.split_at(self.scans.partition_point(|it| it.0 < partition));
         let reads = (own.iter().chain(before))
             .map(|(picker, scan)| scan.clone().part((partition + parts - picker) % parts, parts));
-        stream::iter(reads.collect::<Vec<_>>()).flatten().boxed()
+        with_small_ones_joined(stream::iter(reads.collect::<Vec<_>>()).flatten().boxed())
     }
+}
+
+type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+/// It changes their order.
+fn with_small_ones_joined(batches: Batches) -> Batches {
+    let next = |(mut batches, mut small): (stream::Fuse<Batches>, Vec<RecordBatch>)| async move {
+        let mut bytes: usize = small.iter().map(RecordBatch::get_array_memory_size).sum();
+        while small.len() < JOINED_BATCHES && bytes < JOINED_BYTES {
+            match batches.try_next().await? {
+                Some(batch) if batch.num_rows() < FEW_ROWS => {
+                    bytes += batch.get_array_memory_size();
+                    small.push(batch);
+                }
+                Some(batch) => return Ok(Some((batch, (batches, small)))),
+                None => break,
+            }
+        }
+        let Some(first) = small.first() else { return Ok(None) };
+        Ok(Some((concat_batches(first.schema_ref(), &small)?, (batches, Vec::new()))))
+    };
+    stream::try_unfold((batches.fuse(), Vec::new()), next).boxed()
 }
 
 fn assemble(columns: &[Column], schema: SchemaRef, stored: &RecordBatch) -> Result<RecordBatch> {
@@ -136,7 +194,10 @@ fn assemble(columns: &[Column], schema: SchemaRef, stored: &RecordBatch) -> Resu
         });
     }
     let rows = RecordBatchOptions::new().with_row_count(Some(stored.num_rows()));
-    ::metrics::counter!("tidewater_query_scanned_rows_total").increment(stored.num_rows() as u64);
+    let counts = stored.column_by_name(COUNT_COLUMN);
+    let counted = counts.and_then(|it| sum(it.as_primitive::<Int64Type>()));
+    ::metrics::counter!("tidewater_query_scanned_rows_total")
+        .increment(counted.map_or(stored.num_rows() as u64, i64::unsigned_abs));
     Ok(RecordBatch::try_new_with_options(schema, arrays, &rows)?)
 }
 

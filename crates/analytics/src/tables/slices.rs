@@ -17,8 +17,8 @@ use tidewater_model::{DbId, Result, ShardId};
 const LEAST_ROWS: u64 = 250_000;
 /// Enough for every core of a few nodes to have several.
 const SLICES_A_SHARD: u64 = 8;
-/// A join holds one slice's rows for each core.
-pub const MOST_ROWS: u64 = 4_000_000;
+/// A join of computed rows holds one slice's for each core.
+pub const MOST_ROWS: u64 = 500_000;
 /// A guess at the size of a value. It only has to tell a join which side is the smaller.
 const BYTES_A_VALUE: usize = 16;
 

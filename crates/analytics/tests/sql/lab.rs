@@ -103,7 +103,14 @@ impl Lab {
 
     /// With an app whose first version is a real migration's.
     pub async fn migrated(lake_nodes: u32, sql: &str) -> Self {
-        Self::migrated_under(Spoken::BUILT.newest, lake_nodes, sql).await
+        Self::migrated_with(lake_nodes, sql, Options::new(Default::default())).await
+    }
+
+    pub async fn migrated_with(lake_nodes: u32, sql: &str, options: Options) -> Self {
+        let mut lab = Self::without_app(lake_nodes, options).await;
+        lab.cluster_version = Spoken::BUILT.newest;
+        lab.migrate(sql);
+        lab
     }
 
     /// Under cluster version 3, columns have the types of their values.

@@ -6,6 +6,7 @@ mod dialect;
 mod differential;
 mod joins;
 mod lab;
+mod large;
 mod limits;
 mod mixed;
 mod pruning;

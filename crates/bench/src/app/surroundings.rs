@@ -79,8 +79,8 @@ fn follow_releases(target: &impl Target, fleet: &Fleet, stop: &Stop) -> Result<(
 }
 
 /// This machine's memory could hold all the data, which a real server's can't.
-pub fn keep_files_cold(target: &impl Target, stop: &Stop) {
-    while !stop.comes_within(FORGET_EVERY) {
+pub fn keep_files_cold(target: &impl Target, load: Load, stop: &Stop) {
+    while load.keeps_files_cold && !stop.comes_within(FORGET_EVERY) {
         target.data_folders().iter().for_each(|folder| files::forget_written(folder));
     }
 }

@@ -3,6 +3,7 @@
 use super::direct::Direct;
 use super::http2::Http2;
 use super::message::{Message, Reply};
+use super::standing::Standing;
 use super::watch::{SILENT, TICK, Watch};
 use crate::clients::ClientKind;
 use crate::fleet::Failure;
@@ -23,6 +24,7 @@ const SHUNS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(15)];
 
 pub struct Edge {
     pub region: String,
+    pub standing: Standing,
     endpoint: Endpoint,
     kind: ClientKind,
     connection: RefCell<Option<Rc<Connection>>>,
@@ -41,6 +43,7 @@ impl Edge {
     pub fn new(region: &str, endpoint: &Endpoint, kind: ClientKind) -> Rc<Self> {
         Rc::new(Self {
             region: region.into(),
+            standing: Standing::default(),
             endpoint: endpoint.clone(),
             kind,
             connection: RefCell::default(),
@@ -61,6 +64,7 @@ impl Edge {
 
     pub fn is_sound(&self) -> bool {
         !self.connection.borrow().as_ref().is_some_and(|connection| connection.is_full())
+            && !self.standing.is_aside()
             && self.shunned_until.get().is_none_or(|until| Instant::now() >= until)
     }
 
@@ -106,9 +110,12 @@ impl Edge {
         };
         watch.waiting.update(|count| count - 1);
         let reply = reply.transpose().ok_or_else(closed)?;
-        if !reply.as_ref().is_ok_and(|reply| reply.status <= 500) {
+        if !reply.as_ref().is_ok_and(|reply| reply.status <= 500 || reply.is_overloaded()) {
             self.shunned_until
                 .set(Some(Instant::now() + start.elapsed().clamp(SHUNS[0], SHUNS[1])));
+        }
+        if !reply.as_ref().is_ok_and(|reply| reply.status != 504) {
+            self.standing.set_aside();
         }
         reply.map_err(|error| Failure::Unknown(format!("{error:#}")))
     }

@@ -18,6 +18,10 @@ pub struct Message<'a> {
 }
 
 impl Message<'_> {
+    pub fn database(&self) -> &str {
+        self.path.split('/').nth(2).expect("it starts with /db/NAME/")
+    }
+
     pub fn pipeline_path(&self) -> String {
         [&self.path, "v2/pipeline"].concat()
     }
@@ -43,6 +47,11 @@ pub enum Form {
 }
 
 impl Reply {
+    /// Whether its database's home has too much to do, so that no other edge would do better.
+    pub fn is_overloaded(&self) -> bool {
+        self.status == 503 && self.body.starts_with(br#"{"overloaded":true"#)
+    }
+
     /// Each statement's answer, or the first failure.
     pub fn answers(&self) -> Result<Vec<Answer<'_>>, Failure> {
         let widths = match &self.form {

@@ -1,8 +1,8 @@
 //! One app server that uses the package in `clients/node`, and does no more than that does.
 //!
 //! It has one connection to each edge that it uses. It learns a database's leader only from its
-//! own replies, and until then asks a random edge of its region. What it sends in one turn leaves
-//! together, as in Node. Only under a scenario does it repeat a request as the package would, since in
+//! own replies, and until then asks the name's keeper, or in a small region a random edge. What it sends
+//! in one turn leaves together, as in Node. Only under a scenario does it repeat a request as the package would, since in
 //! any other run a failure must show.
 
 mod budget;
@@ -10,6 +10,7 @@ mod direct;
 mod edge;
 mod http2;
 mod message;
+mod standing;
 mod watch;
 
 pub use message::Message;
@@ -25,6 +26,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+use tidewater_catalog::Keepers;
+use tidewater_model::NodeId;
 
 /// The least that a run stands for.
 pub const APP_SERVERS_IN_A_REGION: usize = 8;
@@ -33,6 +36,7 @@ pub const RETRY_FOR: Duration = Duration::from_secs(30);
 const NOT_APPLIED: [u16; 4] = [421, 425, 429, 503];
 const UNKNOWN: [u16; 2] = [502, 504];
 const FIRST_SILENCE: Duration = Duration::from_millis(1500);
+const STEPS_FOR_AN_OVERLOAD: u32 = 4;
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
 /// For each database, 0 or the place of its leader among the edges, counted from 1. It outlasts a
@@ -67,7 +71,7 @@ impl AppServer {
         let deadline = Instant::now() + self.retry_for;
         let (mut tries, mut failed, mut may_be_applied) = (0, None, false);
         loop {
-            failed = self.pick(db, failed).await;
+            failed = self.pick(db, message, failed).await;
             let outcome = match failed {
                 Some(edge) => self.try_at(edge, db, message, tries).await,
                 None => Err(Failure::Refused(format!("{CANT_CONNECT}: no edge answers"))),
@@ -80,7 +84,10 @@ impl AppServer {
             if !(is_unknown || is_refused) {
                 self.retries.note_answer(tries > 0);
             }
-            if !(is_unknown || is_refused) || !self.wait_to_repeat(tries, deadline).await {
+            let is_overloaded = outcome.as_ref().is_ok_and(Reply::is_overloaded);
+            failed.take_if(|_| is_overloaded);
+            let step = if is_overloaded { tries + STEPS_FOR_AN_OVERLOAD } else { tries };
+            if !(is_unknown || is_refused) || !self.wait_to_repeat(step, deadline).await {
                 // A refusal may come before its key is looked up, so only an answer speaks for all tries.
                 return match may_be_applied
                     && !outcome.as_ref().is_ok_and(|it| it.answers().is_ok())
@@ -97,8 +104,8 @@ impl AppServer {
     }
 
     /// Says whether there may be another try.
-    async fn wait_to_repeat(&self, tries: u32, deadline: Instant) -> bool {
-        for step in (tries..).take_while(|_| Instant::now() < deadline) {
+    async fn wait_to_repeat(&self, first_step: u32, deadline: Instant) -> bool {
+        for step in (first_step..).take_while(|_| Instant::now() < deadline) {
             if step > 0 {
                 let pause = Duration::from_millis((10 << step.min(7)).min(1000));
                 tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
@@ -125,18 +132,23 @@ impl AppServer {
         };
         let reply = self.edges[edge].send(message, silence).await?;
         if let Some(place) = self.edges.iter().position(|it| Some(it.node()) == reply.leader) {
-            self.leaders[db as usize].store(place as u16 + 1, Relaxed);
+            let hint = self.leaders[db as usize].swap(place as u16 + 1, Relaxed);
+            if place != edge && usize::from(hint) == edge + 1 {
+                self.edges[edge].standing.note_stale_hint();
+            }
+            self.edges[place].standing.note_leads();
         }
         Ok(reply)
     }
 
     /// The best edge that is connected. `failed` is the one that this request tried last.
-    async fn pick(&self, db: u32, failed: Option<usize>) -> Option<usize> {
+    async fn pick(&self, db: u32, message: &Message<'_>, failed: Option<usize>) -> Option<usize> {
         let answers = |place: usize| self.edges[place].is_answering();
         let is_other = |place| Some(place) != failed && answers(place);
         for _ in 0..RETRY_FOR.div_duration_f64(LOOK_AGAIN) as u32 {
-            let best = self.nearest(db, |place| is_other(place) && self.edges[place].is_sound());
-            let best = best.or_else(|| self.nearest(db, is_other));
+            let is_sound = |place| is_other(place) && self.edges[place].is_sound();
+            let best = self.nearest(db, message, failed.is_some(), is_sound);
+            let best = best.or_else(|| self.nearest(db, message, true, is_other));
             if let Some(place) = best.or_else(|| failed.filter(|place| answers(*place))) {
                 return Some(place);
             }
@@ -147,18 +159,34 @@ impl AppServer {
     }
 
     /// It dials the better edges that it passes over, for later requests.
-    fn nearest(&self, db: u32, is_fit: impl Fn(usize) -> bool) -> Option<usize> {
+    fn nearest(
+        &self,
+        db: u32,
+        message: &Message<'_>,
+        may_leave: bool,
+        is_fit: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
         let leader = usize::from(self.leaders[db as usize].load(Relaxed)).checked_sub(1);
         if leader.is_some_and(&is_fit) {
             return leader;
         }
         let region = leader.map_or(&self.region, |leader| &self.edges[leader].region);
-        [Some(region), None].into_iter().find_map(|region| {
-            let is_there = |place: &usize| region.is_none_or(|it| self.edges[*place].region == *it);
-            let there = (0..self.edges.len()).filter(is_there);
-            let there = there.inspect(|place| drop(self.edges[*place].dial_if_due(false)));
-            there.filter(|place| is_fit(*place)).choose(&mut rand::rng())
-        })
+        let (near, far): (Vec<_>, _) =
+            (0..self.edges.len()).partition(|place| self.edges[*place].region == *region);
+        let node = |place: &usize| NodeId(self.edges[*place].node() as u32);
+        let keepers = Keepers::among(near.iter().map(node).collect());
+        let fit = |mut places: Vec<usize>| {
+            places.iter().for_each(|place| drop(self.edges[*place].dial_if_due(false)));
+            places.retain(|place| is_fit(*place));
+            places
+        };
+        let near = fit(near);
+        let place_of = |id| near.iter().copied().find(|place| node(place) == id);
+        match keepers.first_for(message.database(), |id| place_of(id).is_some()) {
+            Some(keeper) => place_of(keeper),
+            None if near.is_empty() && may_leave => fit(far).into_iter().choose(&mut rand::rng()),
+            None => near.into_iter().choose(&mut rand::rng()),
+        }
     }
 }
 

@@ -115,11 +115,12 @@ fn measure(
     (rounds, turn): (usize, Duration),
 ) -> Result<Vec<Turn>> {
     let (stop, warming) = (&Stop::default(), WARM_UP.div_duration_f64(turn).ceil() as usize);
+    let load = options.load_at(rate.into());
     std::thread::scope(|scope| {
         for (cluster, _) in clusters {
-            scope.spawn(move || keep_files_cold(cluster, stop));
+            scope.spawn(move || keep_files_cold(cluster, load, stop));
         }
-        let turns = turns::play(entrants, options.load_at(rate.into()), warming + rounds, turn);
+        let turns = turns::play(entrants, load, warming + rounds, turn);
         stop.now();
         turns
     })

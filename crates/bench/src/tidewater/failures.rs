@@ -7,11 +7,11 @@ use super::stage::{CHECK_EVERY, Stage};
 use super::timeline::{Span, ms};
 use crate::files;
 use crate::measure::{Driver, Measurement};
-use crate::traffic::Target;
+use crate::traffic::{Stop, Target};
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -23,8 +23,12 @@ pub const COPIED_BYTES: &str = "tidewater_copied_bytes_total";
 const CHECKPOINTS: &str = "tidewater_checkpoints_total";
 const SURVIVORS: [usize; 2] = [0, 2];
 const EDGES: usize = 3;
-/// A starved edge runs for the first, and is then stopped for the second.
-const STARVED: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(130)];
+/// A starved edge is stopped for the first, and then runs for the second.
+const STARVED: [Duration; 2] = [Duration::from_millis(130), Duration::from_millis(20)];
+/// One that flaps is stopped for the first, and then runs for the second.
+const FLAPPING: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(2)];
+/// The p99 should be back to the usual this long after an edge has turned slow, unsteady or silent.
+const SETTLING: Duration = Duration::from_secs(3);
 /// How long the traffic goes on after an edge has taken its groups back, with a cold cache.
 const AFTERMATH: Duration = Duration::from_secs(3);
 const FILLER_BYTES: u64 = 256 << 10;
@@ -60,7 +64,9 @@ impl Tidewater {
             match scenario {
                 Scenario::Kill => script.kill(),
                 Scenario::Restart => script.restart_in_turn(),
-                Scenario::Slow => script.starve(),
+                Scenario::Slow => script.while_stopping(STARVED, Script::follow_starved),
+                Scenario::Flap => script.while_stopping(FLAPPING, Script::follow_to_the_end),
+                Scenario::Silent => script.silence(),
                 _ => script.bring_back(scenario, absence.unwrap_or(quarter)),
             }
             .map(|()| script)
@@ -95,6 +101,13 @@ impl Script<'_> {
         for (name, span) in self.spans {
             let near = self.stage.timeline.summary(span, |edge| edge < EDGES);
             self.figures.insert(name, near.p99_ms.into());
+        }
+        if matches!(scenario, Scenario::Slow | Scenario::Flap | Scenario::Silent) {
+            let settled = self.event + SETTLING..self.stage.timeline.now();
+            let settled = self.stage.timeline.summary(settled, |edge| edge < EDGES);
+            self.figures.insert("p99_after_3_s_ms", settled.p99_ms.into());
+            self.figures
+                .insert("worst_second_p99_after_3_s_ms", settled.worst_second_p99_ms.into());
         }
         // Requests of the second before were under way.
         let after = self.event - Duration::from_millis(1)..self.stage.timeline.now();
@@ -208,23 +221,39 @@ impl Script<'_> {
         self.stage.pause(AFTERMATH)
     }
 
-    fn starve(&mut self) -> Result<()> {
-        let (machines, url, is_over) = (self.machines, self.url(VICTIM), &AtomicBool::new(false));
-        let starve = move || {
-            while !is_over.load(Relaxed) {
-                machines.signal(&url, Signal::STOP)?;
-                sleep(STARVED[1]);
-                machines.signal(&url, Signal::CONT)?;
-                sleep(STARVED[0]);
+    /// Stops the edge and lets it run in turn, for as long as `follow` takes.
+    fn while_stopping(
+        &mut self,
+        [stopped, running]: [Duration; 2],
+        follow: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let (machines, url, end) = (self.machines, self.url(VICTIM), &Stop::default());
+        let stop_in_turn = move || loop {
+            machines.signal(&url, Signal::STOP)?;
+            end.comes_within(stopped);
+            machines.signal(&url, Signal::CONT)?;
+            if end.comes_within(running) {
+                return Ok(());
             }
-            Ok(())
         };
         std::thread::scope(|scope| {
-            let starving = scope.spawn(starve);
-            let followed = self.follow_starved();
-            is_over.store(true, Relaxed);
-            followed.and(starving.join().expect("the starving thread"))
+            let stopping = scope.spawn(stop_in_turn);
+            let followed = follow(self);
+            end.now();
+            followed.and(stopping.join().expect("the stopping thread"))
         })
+    }
+
+    /// As behind a cut link, nobody hears from it, and none of its connections is closed.
+    fn silence(&mut self) -> Result<()> {
+        self.while_stopping([super::LONGEST_WAIT; 2], |script| {
+            script.note("replaced_after_ms", "a failover", Self::is_replaced)?;
+            script.stage.pause(SETTLING + 2 * script.quarter)
+        })
+    }
+
+    fn follow_to_the_end(&mut self) -> Result<()> {
+        self.stage.pause(SETTLING + 3 * self.quarter)
     }
 
     /// Also counts how often the edge becomes ready or leads again, once it has been set aside.

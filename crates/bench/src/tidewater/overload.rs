@@ -1,205 +1,81 @@
-//! `tidewater bench --scenario`: one workspace, or every one, is offered more than can be taken.
+//! `tidewater bench --scenario overload`: every workspace is offered more than the region can take.
 //!
-//! The generator acts as app servers do. Each workspace has a bounded number of requests out, and
-//! drops what falls due beyond that. Each kind of workspace has its own connections, opened as needed,
-//! so that a light one's requests never wait behind a heavy one's in the generator.
+//! The rate is taken for the region's highest. The app servers send 60% of it, then three times as much
+//! as it, and then 60% again. They never slow down, and repeat a refused request only briefly.
 
+use super::Tidewater;
+use super::failures::LONGEST_CALM;
 use super::scenario::Figures;
-use super::{Edges, Tidewater};
-use crate::fleet::{Answer, Fleet};
-use crate::measure::{Measurement, summarise};
-use crate::traffic::{Client, Load, Tally, Timer, Traffic, on_threads};
-use anyhow::{Result, ensure};
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use super::stage::Stage;
+use crate::measure::{Driver, Measurement};
+use anyhow::Result;
 use serde_json::json;
-use std::cell::RefCell;
-use std::rc::Rc;
-use std::sync::{Arc, Barrier, OnceLock};
-use std::time::{Duration, Instant};
-use tokio::sync::Semaphore;
+use std::time::Duration;
 
-const LONGEST_STRETCH: Duration = Duration::from_secs(30);
-/// `@libsql/client`'s default concurrency.
-const OUT_PER_WORKSPACE: usize = 20;
-/// For all workspaces, and for the heavy ones among them. Each request takes a file descriptor.
-const OUT_IN_ALL: usize = 14_000;
-const OUT_FOR_HEAVY: usize = 10_000;
-/// The hot workspace's, when it is asked what it can take, and when it is offered ten times that.
-const OUT_FOR_HOT: [usize; 2] = [96, 960];
-/// The hot workspace's requests fall due in bunches, since a timer for each would cost too much.
-const HOT_TICK: Duration = Duration::from_micros(250);
+const USUAL: f64 = 0.6;
+const FLOOD: f64 = 3.0;
+/// Their `retryFor`. Nobody waits long for a page.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// Nothing may show from this long after the flood, and that is watched for the second.
+const GRACE: Duration = Duration::from_secs(2);
+const AFTERMATH: Duration = Duration::from_secs(3);
 const HEAVY: usize = 0;
 const MIDDLING: usize = 1;
-const REST: usize = 2;
-
-/// One stretch of traffic. Workspaces are numbered from the busiest.
-#[derive(Clone, Copy)]
-struct Offer {
-    load: Load,
-    /// Requests a second to the first workspace, besides its usual ones.
-    hot_per_second: f64,
-    /// How many are heavy, and how many are heavy or middling.
-    ends: [u32; 2],
-    out_per_heavy: usize,
-}
-
-impl Offer {
-    fn kind_of(&self, db: u32) -> usize {
-        self.ends.iter().filter(|end| db >= **end).count()
-    }
-}
-
-/// What became of the requests of one kind of workspace.
-#[derive(Clone, Default)]
-struct Fate {
-    tally: Tally,
-    dropped: u64,
-    /// Those answered during the measured time, whenever they were sent.
-    served: u64,
-}
-
-impl Fate {
-    fn add(&mut self, other: &Self) {
-        self.tally.add(&other.tally);
-        (self.dropped, self.served) = (self.dropped + other.dropped, self.served + other.served);
-    }
-
-    fn failed(&self) -> u64 {
-        self.tally.refused + self.tally.unknown
-    }
-
-    /// Of the answers to reads and writes together.
-    fn ms(&self, quantile: f64) -> f64 {
-        (self.tally.reads.clone() + &self.tally.writes).value_at_quantile(quantile) as f64 / 1000.0
-    }
-}
-
-fn total(fates: &[Fate]) -> Fate {
-    let mut total = Fate::default();
-    fates.iter().for_each(|fate| total.add(fate));
-    total
-}
+const LIGHT: usize = 2;
 
 impl Tidewater {
-    /// The others get `load` throughout, and the first workspace ten times what it took alone.
-    pub fn flood_one(
-        &self,
-        fleet: &'static Fleet,
-        load: Load,
-    ) -> Result<(Measurement, Figures, u64)> {
-        let load = Load { time: load.time.min(LONGEST_STRETCH), ..load };
-        let usual =
-            Offer { load, hot_per_second: 0.0, ends: [1, 1], out_per_heavy: OUT_FOR_HOT[0] };
-        let per_second = |fate: &Fate| (fate.served as f64 / load.time.as_secs_f64()).round();
-        let calm = self.stretch("the usual traffic", fleet, usual)?;
-        let alone =
-            Offer { load: Load { writes_per_second: 0.0, ..load }, hot_per_second: 1e9, ..usual };
-        let alone = self.stretch("one workspace alone, as fast as it answers", fleet, alone)?;
-        let hot_per_second = 10.0 * per_second(&alone[HEAVY]);
-        let flood = Offer { hot_per_second, out_per_heavy: OUT_FOR_HOT[1], ..usual };
-        let flood = self.stretch("both, and ten times as much for the one", fleet, flood)?;
-        let figures = Figures::from([
-            ("hot_can_take_per_second", json!(per_second(&alone[HEAVY]))),
-            ("hot_offered_per_second", json!(hot_per_second)),
-            ("hot_served_per_second", json!(per_second(&flood[HEAVY]))),
-            ("hot_p50_ms", json!(flood[HEAVY].ms(0.5))),
-            ("hot_p99_ms", json!(flood[HEAVY].ms(0.99))),
-            ("hot_failed", json!(flood[HEAVY].failed())),
-            ("others_usual_p99_ms", json!(calm[REST].ms(0.99))),
-            ("others_p99_ms", json!(flood[REST].ms(0.99))),
-            ("others_unserved", json!(flood[REST].failed() + flood[REST].dropped)),
-        ]);
-        Ok(conclude(load, figures, &[calm, alone, flood]))
-    }
+    pub(super) fn flood_all(&self, driver: &mut Driver<Self>) -> Result<(Measurement, Figures)> {
+        let (load, databases) = (driver.load, driver.fleet.databases());
+        let [heavy, middling] = heavy_and_middling(&driver.fleet.weights(), 1.0 / FLOOD);
+        // In a small fleet none may be so light, and the lightest quarter stands in.
+        let ends = [heavy, middling.min(databases - databases / 4).max(heavy)];
+        let kinds = (0..databases).map(|db| ends.iter().filter(|end| db >= **end).count() as u16);
+        let stage = &Stage::of_kinds(self, kinds.collect(), LIGHT + 1, PATIENCE);
+        let lasts = Duration::from_secs(load.time.as_secs().div_ceil(2));
+        stage.set_pace(USUAL);
+        let (run, (calm, flood)) =
+            stage.play(driver, (load.time / 4).min(LONGEST_CALM), |calm| {
+                let flood = calm.end..calm.end + lasts;
+                stage.set_pace(FLOOD);
+                stage.pause(flood.end.saturating_sub(stage.timeline.now()))?;
+                stage.set_pace(USUAL);
+                stage.pause(GRACE + AFTERMATH).map(|()| (calm, flood))
+            })?;
 
-    /// Takes `load` for what the cluster can take, and offers that and then twice as much.
-    pub fn flood_all(
-        &self,
-        fleet: &'static Fleet,
-        load: Load,
-    ) -> Result<(Measurement, Figures, u64)> {
-        let load = Load { time: load.time.min(LONGEST_STRETCH), ..load };
-        let ends = heavy_and_middling(&fleet.weights());
-        let out_per_heavy = (OUT_FOR_HEAVY / ends[1].max(1) as usize).clamp(2, OUT_PER_WORKSPACE);
-        let full = Offer { load, hot_per_second: 0.0, ends, out_per_heavy };
-        let twice = Load { writes_per_second: 2.0 * load.writes_per_second, ..load };
-        let flood = Offer { load: twice, ..full };
-        let full = self.stretch("the rate", fleet, full)?;
-        let flood = self.stretch("twice the rate", fleet, flood)?;
-        let [before, after] =
-            [&full, &flood].map(|it| total(it).served as f64 / load.time.as_secs_f64());
+        let after = flood.end + GRACE..flood.end + GRACE + AFTERMATH;
+        let [before, during, after] =
+            [calm, flood.clone(), after].map(|span| stage.timeline.summary(span, |_| true));
+        let [heavy, middling, light] = [HEAVY, MIDDLING, LIGHT]
+            .map(|kind| stage.timeline.summary(flood.clone(), |it| it == kind));
+        let per_second = |count: u64| (count as f64 / lasts.as_secs_f64()).round();
+        let highest = load.writes_per_second * (1.0 + load.reads_per_write);
         let figures = Figures::from([
-            ("full_served_per_second", json!(before.round())),
-            ("full_p99_ms", json!(total(&full).ms(0.99))),
-            ("served_per_second", json!(after.round())),
-            ("throughput_kept_percent", json!((100.0 * after / before).round())),
+            ("p99_before_ms", json!(before.p99_ms)),
+            ("worst_second_p99_before_ms", json!(before.worst_second_p99_ms)),
+            ("offered_per_second", json!(per_second(during.answered + during.failed))),
+            ("served_per_second", json!(per_second(during.answered))),
+            ("served_percent", json!((100.0 * per_second(during.answered) / highest).round())),
             ("heavy_workspaces", json!(ends[0])),
-            ("heavy_requests_out_each", json!(out_per_heavy)),
-            ("heavy_p50_ms", json!(flood[HEAVY].ms(0.5))),
-            ("heavy_dropped", json!(flood[HEAVY].dropped)),
-            ("heavy_failed", json!(flood[HEAVY].failed())),
+            ("heavy_p99_ms", json!(heavy.p99_ms)),
+            ("heavy_failed", json!(heavy.failed)),
             ("middling_workspaces", json!(ends[1] - ends[0])),
-            ("middling_p99_ms", json!(flood[MIDDLING].ms(0.99))),
-            ("middling_unserved", json!(flood[MIDDLING].failed() + flood[MIDDLING].dropped)),
-            ("rest_workspaces", json!(fleet.databases() - ends[1])),
-            ("rest_p50_ms", json!(flood[REST].ms(0.5))),
-            ("rest_p99_ms", json!(flood[REST].ms(0.99))),
-            ("rest_unserved", json!(flood[REST].failed() + flood[REST].dropped)),
+            ("middling_p99_ms", json!(middling.p99_ms)),
+            ("middling_failed", json!(middling.failed)),
+            ("light_workspaces", json!(databases - ends[1])),
+            ("light_p99_ms", json!(light.p99_ms)),
+            ("light_worst_second_p99_ms", json!(light.worst_second_p99_ms)),
+            ("light_failed", json!(light.failed)),
+            ("worst_second_p99_after_ms", json!(after.worst_second_p99_ms)),
+            ("failed_after", json!(after.failed)),
         ]);
-        Ok(conclude(twice, figures, &[full, flood]))
-    }
-
-    fn stretch(&self, name: &str, fleet: &'static Fleet, offer: Offer) -> Result<[Fate; 3]> {
-        ensure!(offer.load.traffic == Traffic::Plain, "this scenario sends only plain traffic");
-        eprintln!("  offering {name}");
-        let most_out =
-            |db| if offer.kind_of(db) == REST { OUT_PER_WORKSPACE } else { offer.out_per_heavy };
-        let room: Arc<[_]> =
-            (0..fleet.databases()).map(|db| Arc::new(Semaphore::new(most_out(db)))).collect();
-        let (connected, start) = (Barrier::new(offer.load.threads), OnceLock::new());
-        let threads = on_threads(offer.load.threads, async |_| {
-            let most = OUT_IN_ALL / offer.load.threads;
-            let mut edges = Vec::new();
-            for _kind in [HEAVY, MIDDLING, REST] {
-                edges.push(self.edges(offer.load.threads, OUT_IN_ALL).await);
-            }
-            connected.wait();
-            let start = *start.get_or_init(Instant::now);
-            let measured = start + (offer.load.time / 2).min(Duration::from_secs(5));
-            let app = Rc::new(App {
-                edges,
-                room: room.clone(),
-                own_room: Arc::new(Semaphore::new(most)),
-                measured: measured..measured + offer.load.time,
-                fates: RefCell::default(),
-                fleet,
-                offer,
-            });
-            app.offer_share(start).await?;
-            let _all_back = app.own_room.acquire_many(most as u32).await?;
-            Ok(app.fates.take())
-        })?;
-        let of_kind =
-            |kind: usize| total(&Vec::from_iter(threads.iter().map(|it| it[kind].clone())));
-        let fates = [HEAVY, MIDDLING, REST].map(of_kind);
-        total(&fates).tally.print_failures();
-        Ok(fates)
+        Ok((run, figures))
     }
 }
 
-/// The last stretch's measurement, and the wrong answers of them all.
-fn conclude(load: Load, figures: Figures, stretches: &[[Fate; 3]]) -> (Measurement, Figures, u64) {
-    let last = total(stretches.last().expect("some stretches"));
-    let mut run = summarise(&last.tally, load.time.as_secs_f64());
-    run.offered_writes_per_second = load.writes_per_second;
-    (run, figures, total(stretches.as_flattened()).tally.wrong)
-}
-
-/// If half of what is offered is served, and shared out fairly, there is a most that any workspace
+/// If this `part` of what is offered is served, and shared out fairly, there is a most that any workspace
 /// gets. Counts those that offer more than that, and those that offer more than half of it.
-fn heavy_and_middling(weights: &[f64]) -> [u32; 2] {
-    let (mut left, mut sharing) = (weights.iter().sum::<f64>() / 2.0, weights.len() as f64);
+fn heavy_and_middling(weights: &[f64], part: f64) -> [u32; 2] {
+    let (mut left, mut sharing) = (weights.iter().sum::<f64>() * part, weights.len() as f64);
     for weight in weights.iter().rev() {
         if *weight >= left / sharing {
             break;
@@ -209,77 +85,11 @@ fn heavy_and_middling(weights: &[f64]) -> [u32; 2] {
     [1.0, 0.5].map(|part| weights.partition_point(|it| *it > part * left / sharing) as u32)
 }
 
-/// One thread of the generator.
-struct App {
-    /// For each kind of workspace.
-    edges: Vec<Edges>,
-    fleet: &'static Fleet,
-    offer: Offer,
-    /// For each workspace's requests, from all threads.
-    room: Arc<[Arc<Semaphore>]>,
-    own_room: Arc<Semaphore>,
-    measured: std::ops::Range<Instant>,
-    fates: RefCell<[Fate; 3]>,
-}
-
-impl App {
-    async fn offer_share(self: &Rc<Self>, start: Instant) -> Result<()> {
-        let Offer { load, hot_per_second, .. } = self.offer;
-        let per_second =
-            load.writes_per_second * (1.0 + load.reads_per_write) / load.threads as f64;
-        let per_tick = hot_per_second * HOT_TICK.as_secs_f64() / load.threads as f64;
-        let (mut random, timer, end) = (SmallRng::from_os_rng(), Timer::new()?, self.measured.end);
-        let first = |rate: f64| if rate > 0.0 { start } else { end };
-        let (mut usual, mut hot, mut owed) = (first(per_second), first(per_tick), 0.0);
-        while usual.min(hot) < end {
-            timer.wait_until(usual.min(hot)).await?;
-            if usual <= hot {
-                let (db, _) = self.fleet.pick_table(&mut random);
-                self.send(db, usual, &mut random);
-                usual +=
-                    Duration::from_secs_f64(random.sample::<f64, _>(rand_distr::Exp1) / per_second);
-            } else {
-                owed += per_tick;
-                while owed >= 1.0 && self.send(0, hot, &mut random) {
-                    owed -= 1.0;
-                }
-                (owed, hot) = (owed.fract(), hot + HOT_TICK);
-            }
-        }
-        Ok(())
-    }
-
-    /// Says whether there was room for the request.
-    fn send(self: &Rc<Self>, db: u32, due: Instant, random: &mut SmallRng) -> bool {
-        let (kind, counts) = (self.offer.kind_of(db), self.measured.contains(&due));
-        let rooms = [&self.room[db as usize], &self.own_room];
-        let permits @ [Ok(_), Ok(_)] = rooms.map(|room| room.clone().try_acquire_owned()) else {
-            self.fates.borrow_mut()[kind].dropped += u64::from(counts);
-            return false;
-        };
-        let is_write = random.random_bool(1.0 / (1.0 + self.offer.load.reads_per_write));
-        let (request, app) = (self.fleet.next_in(random, db, is_write), self.clone());
-        tokio::task::spawn_local(async move {
-            let note = |outcome: Result<Answer<'_>, _>| {
-                let fate = &mut app.fates.borrow_mut()[kind];
-                fate.served += u64::from(outcome.is_ok() && app.measured.contains(&Instant::now()));
-                match counts {
-                    true => fate.tally.note(app.fleet, &request, due, outcome),
-                    false => fate.tally.wrong += u64::from(!app.fleet.settle(&request, &outcome)),
-                }
-            };
-            app.edges[kind].send(app.fleet, &request, note).await;
-            drop(permits);
-        });
-        true
-    }
-}
-
 #[cfg(test)]
 mod tests {
     #[test]
     fn the_heavy_are_those_that_a_fair_share_would_hold_back() {
         // Of 50, the light take 10, and the others 40 in three equal shares.
-        assert_eq!(super::heavy_and_middling(&[50.0, 25.0, 15.0, 7.0, 2.0, 1.0]), [3, 4]);
+        assert_eq!(super::heavy_and_middling(&[50.0, 25.0, 15.0, 7.0, 2.0, 1.0], 0.5), [3, 4]);
     }
 }

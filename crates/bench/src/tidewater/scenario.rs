@@ -20,11 +20,15 @@ pub enum Scenario {
     Restart,
     /// An edge is starved of CPU, and stays so
     Slow,
+    /// An edge stalls for one second in every three
+    Flap,
+    /// An edge falls silent, and its connections stay open
+    Silent,
     /// Nothing is done, and you bring about faults of the first region's edges, as with --url
     Watch,
     /// One workspace is offered ten times what it can take
     HotWorkspace,
-    /// Every region is offered the rate, and then twice as much
+    /// Every region is offered three times the rate, and 60% of it before and after
     Overload,
 }
 
@@ -41,7 +45,7 @@ impl Tidewater {
     ) -> Result<(Measurement, Figures)> {
         let (run, figures, wrong) = match scenario {
             Scenario::HotWorkspace => self.flood_one(driver.fleet, driver.load)?,
-            Scenario::Overload => self.flood_all(driver.fleet, driver.load)?,
+            Scenario::Overload => return self.flood_all(driver),
             Scenario::Watch => return self.watch(driver),
             failure => return self.suffer(failure, absence, driver),
         };

@@ -17,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 /// As in `deploy/haproxy.cfg`.
@@ -34,6 +34,9 @@ pub struct Stage<'a> {
     has_begun: Stop,
     /// The traffic goes on past its time while this is set.
     pub is_held: AtomicBool,
+    /// The bits of [`Target::pace`].
+    pace: AtomicU64,
+    retry_for: Duration,
 }
 
 /// One thread's client.
@@ -45,13 +48,24 @@ pub struct Recorded {
 
 impl<'a> Stage<'a> {
     pub fn new(cluster: &'a Tidewater, fleet: &Fleet) -> Result<Self> {
-        let edges = cluster.layout.edges().count();
-        let timeline = Arc::new(Timeline::new(
-            timed("finding the leaders", || cluster.leaders(fleet))?,
-            edges,
-        ));
+        let leaders = timed("finding the leaders", || cluster.leaders(fleet))?;
+        Ok(Self::of_kinds(cluster, leaders, cluster.layout.edges().count(), RETRY_FOR))
+    }
+
+    /// Its timeline goes by each database's kind, of which there are `count`, and not by its leader.
+    pub fn of_kinds(
+        cluster: &'a Tidewater,
+        kinds: Vec<u16>,
+        count: usize,
+        retry_for: Duration,
+    ) -> Self {
+        let (timeline, pace) = (Arc::new(Timeline::new(kinds, count)), 1f64.to_bits().into());
         let (end, has_begun) = Default::default();
-        Ok(Self { cluster, timeline, end, has_begun, is_held: true.into() })
+        Self { cluster, timeline, end, has_begun, is_held: true.into(), pace, retry_for }
+    }
+
+    pub fn set_pace(&self, pace: f64) {
+        self.pace.store(pace.to_bits(), Relaxed);
     }
 
     /// Calls `script` once the traffic has been measured for `calm`, with that span. Returns the whole
@@ -225,13 +239,17 @@ impl Target for Stage<'_> {
 
     async fn client(&self, threads: usize) -> Result<Recorded> {
         let edges =
-            self.cluster.clients(self.cluster.clients, threads, CONNECTIONS, RETRY_FOR).await;
+            self.cluster.clients(self.cluster.clients, threads, CONNECTIONS, self.retry_for).await;
         self.has_begun.now();
         Ok(Recorded { edges, timeline: self.timeline.clone(), tray: self.timeline.add_tray() })
     }
 
     fn wants_more(&self) -> bool {
         self.is_held.load(Relaxed)
+    }
+
+    fn pace(&self) -> f64 {
+        f64::from_bits(self.pace.load(Relaxed))
     }
 
     /// A process that ends takes its count with it.

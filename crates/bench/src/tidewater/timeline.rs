@@ -70,6 +70,7 @@ pub struct Summary {
     pub longest_write_ms: f64,
     /// The longest time in which no write was acknowledged.
     pub longest_pause_ms: f64,
+    pub answered: u64,
     pub failed: u64,
 }
 
@@ -157,6 +158,7 @@ impl Timeline {
             worst_second_p99_ms: seconds.iter().map(|it| it.ms(0.99)).fold(0.0, f64::max),
             longest_write_ms: ms(all.longest_write),
             longest_pause_ms: counts.longest_pause_ms(span, &edges) as f64,
+            answered: all.waits.len(),
             failed: all.failed,
         }
     }

@@ -8,6 +8,8 @@ struct World {
     gone: BTreeSet<NodeId>,
     is_agreed: bool,
     distances: Distances,
+    /// Each edge's, from cluster version 4.
+    loops: Option<usize>,
 }
 
 impl World {
@@ -19,6 +21,10 @@ impl World {
 
     /// The same, with a letter for each edge that names its host.
     fn on_hosts(regions: &[impl AsRef<str>], spanning: &[&str]) -> Self {
+        Self::with_loops(regions, spanning, None)
+    }
+
+    fn with_loops(regions: &[impl AsRef<str>], spanning: &[&str], loops: Option<usize>) -> Self {
         let config = ClusterConfig::of_nodes(Vec::new(), "keys".into(), None);
         let mut world = Self {
             layout: Layout::default(),
@@ -26,6 +32,7 @@ impl World {
             gone: BTreeSet::new(),
             is_agreed: true,
             distances: Distances::default(),
+            loops,
         };
         for (region, hosts) in regions.iter().enumerate() {
             hosts.as_ref().chars().for_each(|host| world.add_on(&format!("r{region}"), host));
@@ -72,7 +79,7 @@ impl World {
     /// Applies changes until there are none, and returns how many copies of groups they made.
     fn settle(&mut self) -> usize {
         let mut count = 0;
-        for _ in 0..100 {
+        for _ in 0..100 * self.loops.map_or(1, |loops| 3 * loops) {
             let up =
                 self.layout.nodes.keys().filter(|id| !self.gone.contains(id)).copied().collect();
             let Self { layout, config, gone, distances, .. } = &*self;
@@ -83,8 +90,9 @@ impl World {
             let led = layout.groups.values().filter(has_majority);
             let led = led.map(|group| (group.route.group, group.route.members.clone())).collect();
             let is_agreed = self.is_agreed;
+            let loops = &layout.nodes.keys().filter_map(|id| Some((*id, self.loops?))).collect();
             let changes =
-                Placement { layout, config, is_agreed, up: &up, led: &led, gone, distances }
+                Placement { layout, config, is_agreed, up: &up, led: &led, gone, distances, loops }
                     .changes();
             if changes.is_empty() {
                 return count;
@@ -348,6 +356,7 @@ fn the_rules_hold_through_random_evacuations_drains_and_replacements() {
         let regions: Vec<String> =
             (0..3 + below(2)).map(|_| hosts.by_ref().take(1 + below(4)).collect()).collect();
         let mut world = World::on_hosts(&regions, &["r0"]);
+        world.loops = (seed % 3 == 0).then_some(2);
         for _ in 0..12 {
             for _ in 0..1 + below(2) {
                 let node = NodeId(1 + below(world.layout.nodes.len()) as u32);
@@ -480,4 +489,5 @@ fn the_catalog_outlasts_any_one_of_three_zones() {
 }
 
 mod residency;
+mod spread;
 mod zones;

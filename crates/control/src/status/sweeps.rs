@@ -52,7 +52,7 @@ impl Control {
     }
 }
 
-/// How many of a group's databases are too far behind, and are neither held back nor failing.
+/// How many of a group's databases are too far behind, and are not held back, spared or failing.
 fn far_behind(app: &App, status: &AppStatus, now: Timestamp) -> u64 {
     if app.rollout().is_some_and(|it| it.halt.is_some()) {
         return 0;
@@ -66,11 +66,13 @@ fn far_behind(app: &App, status: &AppStatus, now: Timestamp) -> u64 {
         Version(app.newest().0 - u32::from(app.rollout().is_some_and(|it| it.is_staged())));
     let is_far = |from| app.path(from, released).filter(is_overdue).nth(MOST_BEHIND).is_some();
     let far = status.databases_by_version.iter().filter(|it| is_far(it.0));
-    far.map(|it| it.1).sum::<u64>().saturating_sub(status.failures_by_version.values().sum())
+    let unswept = far.map(|it| it.1 - status.spared_at(it.0));
+    unswept.sum::<u64>().saturating_sub(status.failures_by_version.values().sum())
 }
 
 #[test]
 fn only_databases_that_have_long_lacked_several_backfills_are_far_behind() {
+    use tidewater_model::updates::{ClusterVersion, Since};
     use tidewater_schema::{Migration, publish};
     let mut app = App::default();
     let (backfill, view) =
@@ -83,6 +85,8 @@ fn only_databases_that_have_long_lacked_several_backfills_are_far_behind() {
     let mut status = AppStatus { databases_by_version, ..AppStatus::default() };
     let after = |seconds: i64| Timestamp(seconds * 1_000_000);
     assert_eq!([60, 600].map(|it| far_behind(&app, &status, after(it))), [0, 5]);
-    status.failures_by_version.insert(Version(2), 5);
+    status.spared = Since::new(ClusterVersion(4), [(Version(1), 2)].into());
+    assert_eq!(far_behind(&app, &status, after(600)), 3);
+    status.failures_by_version.insert(Version(2), 3);
     assert_eq!(far_behind(&app, &status, after(600)), 0);
 }

@@ -5,6 +5,7 @@
 //! the catalog, moves and upgrades.
 
 use crate::Config;
+use crate::tally::Tally;
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 use tidewater_model::{Code, GroupId, NodeId, Result};
@@ -24,21 +25,24 @@ const CLAIMANTS: u64 = 3;
 /// A claim lasts until reports show it: for their life, and for as long as logging it may take.
 const SLOWEST_BYTES_A_SECOND: f64 = 10e6;
 
+/// A clone is another loop's. The cap and the disk are the node's, and the reports are of its own groups.
+#[derive(Clone)]
 pub struct Room {
     cap: u64,
     disk_reserve: u64,
     /// What all of this node's groups have buffered, or are about to.
-    pub buffered: u64,
+    pub buffered: Tally,
     pub disk_free: u64,
     /// What the next checkpoint may add to the disk.
-    pub unwritten: u64,
+    pub unwritten: Tally,
     /// What followers that are short of room have left, and when they said so.
     reports: FxHashMap<(GroupId, NodeId), (u64, Duration)>,
     /// The same for their disks' headroom, once that is below `ample_headroom`.
     headrooms: FxHashMap<(GroupId, NodeId), (u64, Duration)>,
     ample_headroom: u64,
-    /// What this node's recent upgrades will take of its members' disks, and until when that counts.
+    /// What this loop's recent upgrades will take of its members' disks, and until when that counts.
     claims: Vec<(u64, Duration)>,
+    claimed: Tally,
     /// The groups that have a follower who is short of memory, and when it said so.
     memory_reports: FxHashMap<GroupId, Duration>,
     /// The same for followers whose checkpoints are behind.
@@ -51,25 +55,26 @@ impl Room {
         Self {
             cap,
             disk_reserve,
-            buffered: 0,
+            buffered: Tally::default(),
             disk_free,
-            unwritten: 0,
+            unwritten: Tally::default(),
             reports: FxHashMap::default(),
             headrooms: FxHashMap::default(),
             // An upgrade's entry has its pages as well as its rows.
             ample_headroom: 2 * CLAIMANTS * COPIES * 2 * config.upgrade_bytes as u64,
             claims: Vec::new(),
+            claimed: Tally::default(),
             memory_reports: FxHashMap::default(),
             behind_reports: FxHashMap::default(),
         }
     }
 
     fn left_in_buffer(&self) -> u64 {
-        (self.cap - self.cap / 16).saturating_sub(self.buffered)
+        (self.cap - self.cap / 16).saturating_sub(self.buffered.total())
     }
 
     pub fn left_on_disk(&self) -> u64 {
-        self.disk_free.saturating_sub(self.disk_reserve + self.unwritten)
+        self.disk_free.saturating_sub(self.disk_reserve + self.unwritten.total())
     }
 
     /// What this node has left for ordinary writes, if that is little enough to tell its leaders.
@@ -116,6 +121,7 @@ impl Room {
         self.reports.retain(|_, (_, at)| now < *at + REPORT_LIFE);
         self.headrooms.retain(|_, (_, at)| now < *at + REPORT_LIFE);
         self.claims.retain(|(_, until)| now < *until);
+        self.claimed.set(self.claims.iter().map(|(bytes, _)| bytes).sum());
     }
 
     /// Whether a database that has `held` bytes in the buffer may add `adding` more.
@@ -160,7 +166,7 @@ impl Room {
 
     /// Whether work that can wait may add this much. It gets half of the reserve.
     pub fn has_reserve(&self, adding: u64) -> bool {
-        self.buffered + adding < self.cap - self.cap / 32 && self.has_disk_reserve()
+        self.buffered.total() + adding < self.cap - self.cap / 32 && self.has_disk_reserve()
     }
 
     /// Takes that room for a move's records on each of the target's members, if all have it. Those of
@@ -184,7 +190,7 @@ impl Room {
 
     /// What upgrades may take of the disk. The rest is kept for whatever frees space.
     fn headroom(&self) -> u64 {
-        self.disk_free.saturating_sub(self.disk_reserve / 2 + self.unwritten)
+        self.disk_free.saturating_sub(self.disk_reserve / 2 + self.unwritten.total())
     }
 
     /// The headroom, if it is little enough to tell this node's leaders.
@@ -204,8 +210,7 @@ impl Room {
         lefts.sort_unstable();
         let others = lefts.strip_prefix(&[0]).unwrap_or(&lefts).first().copied();
         let least = others.unwrap_or(u64::MAX).min(self.headroom());
-        let claimed: u64 = self.claims.iter().map(|(bytes, _)| bytes).sum();
-        if least == 0 || bytes > 0 && CLAIMANTS * (claimed + COPIES * bytes) > least {
+        if least == 0 || bytes > 0 && CLAIMANTS * (self.claimed.total() + COPIES * bytes) > least {
             return Err(Code::BufferFull.error(
                 "the database needs an upgrade, and the disk of one of its home's members is too \
                  full for that: free some space, then try again",
@@ -213,6 +218,7 @@ impl Room {
         }
         let lasts = REPORT_LIFE + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_A_SECOND);
         self.claims.extend((bytes > 0).then_some((COPIES * bytes, now + lasts)));
+        self.claimed.add(COPIES * bytes);
         Ok(())
     }
 }

@@ -7,11 +7,13 @@
 mod load;
 mod pace;
 mod parted;
+mod rounds;
 mod run;
 mod share;
 
 pub use load::{groups, load, load_all};
 pub use parted::{drop_if_contained, load_parted, set_aside};
+pub use rounds::Rounds;
 pub use run::Checkpointer;
 pub use share::Saving;
 

@@ -1,7 +1,7 @@
 //! Keeps a replica of a history that its group has left, which may have writes that are nowhere else.
 //!
-//! It goes to `parted/`, where only an operator looks, with its log since the checkpoint. The shared log
-//! is not written meanwhile, as that would drop those entries. So a crash leaves them in one place or both.
+//! It goes to `parted/`, where only an operator looks, with its log since the checkpoint. Its loop tells
+//! the shared log nothing meanwhile, as that would drop those entries. So a crash leaves them in one place or both.
 
 use super::load::load_from;
 use crate::env::{Env, JobKind};

@@ -1,6 +1,7 @@
-//! Decides when a node checkpoints, and takes it through its groups one step at a time.
+//! Decides when a node checkpoints, and takes a loop through its groups one step at a time.
 
 use super::pace::Progress;
+use super::rounds::{Needs, Rounds};
 use super::share::Work;
 use crate::core::Core;
 use crate::env::{Env, JobKind};
@@ -29,6 +30,11 @@ pub struct Checkpointer {
     not_before: Duration,
     /// How early the next one comes, so that the members of a group drift apart.
     jitter: f64,
+    rounds: Rounds,
+    /// The node's, as this loop last saw them.
+    needs: Needs,
+    /// What this loop's checkpoints have ever taken from `applied_bytes`.
+    covered_bytes: u64,
 }
 
 struct Pass {
@@ -40,7 +46,9 @@ struct Pass {
     /// How much of `applied_bytes` it covers.
     covered: u64,
     /// And how much of `large_bytes`.
-    covered_large: usize,
+    covered_large: u64,
+    /// What the node had ever applied when it began.
+    applied_before: u64,
     urgent: bool,
     writing: bool,
     has_failed: bool,
@@ -53,13 +61,13 @@ impl Pass {
 
     fn allowance(&self, env: &Env, weight: u64) -> Allowance {
         let (room, config) = (&env.room, &env.config);
-        let part = weight as f64 / self.total_bytes as f64;
+        let part = weight as f64 / self.total_bytes as f64 / config.loops as f64;
         Allowance {
             pack_bytes: config.pack_bytes(),
             left_bytes: room.left_on_disk(),
             room_bytes: room
                 .disk_free
-                .saturating_sub(room.unwritten + config.disk_reserve_bytes / 4),
+                .saturating_sub(room.unwritten.total() + config.disk_reserve_bytes / 4),
             cleaning_bytes: (part * (CLEANING_FACTOR * config.checkpoint_bytes) as f64).ceil()
                 as u64,
             folding_bytes: (part * (FOLDING_FACTOR * config.checkpoint_bytes) as f64) as u64,
@@ -68,16 +76,17 @@ impl Pass {
 }
 
 impl Checkpointer {
-    pub fn new(now: Duration) -> Self {
-        Self { pass: None, last_began: now, not_before: now, jitter: 1.0 }
+    pub fn new(rounds: Rounds, now: Duration) -> Self {
+        let (pass, needs, covered_bytes) = Default::default();
+        Self { pass, last_began: now, not_before: now, jitter: 1.0, rounds, needs, covered_bytes }
     }
 }
 
 impl Env {
     /// Whether large writes hold memory that others need, which only a checkpoint frees.
     fn needs_memory_back(&self) -> bool {
-        self.large_bytes > 0
-            && (MEMORY.is_awaited() || self.large_bytes >= MEMORY.limit_bytes() / 4)
+        let large_bytes = self.large_bytes.total() as usize;
+        large_bytes > 0 && (MEMORY.is_awaited() || large_bytes >= MEMORY.limit_bytes() / 4)
     }
 }
 
@@ -93,10 +102,28 @@ impl Replica {
 }
 
 impl Core {
+    /// Returns this loop's growth.
+    fn share_needs(&mut self) -> u64 {
+        let (env, own) = (&self.env, &self.checkpointer);
+        let needs = Needs {
+            growth_bytes: self.groups.values().map(|it| it.replica.pages.growth_bytes()).sum(),
+            ever_applied_bytes: own.covered_bytes + env.applied_bytes.own(),
+            cache_pressure: self.cache_pressure(),
+            is_urgent: env.wants_checkpoint
+                || own.pass.as_ref().is_some_and(|pass| pass.urgent)
+                || self.is_purge_urgent(),
+        };
+        self.checkpointer.needs = own.rounds.share(env.raft.loop_id(), needs);
+        needs.growth_bytes
+    }
+
     pub(crate) fn tend_checkpoint(&mut self) {
-        let growth: u64 = self.groups.values().map(|it| it.replica.pages.growth_bytes()).sum();
-        self.env.room.unwritten = growth + self.env.applied_bytes;
-        if self.checkpointer.pass.is_none() && self.is_checkpoint_due(growth) {
+        let growth = self.share_needs();
+        self.env.room.unwritten.set(growth + self.env.applied_bytes.own());
+        if self.checkpointer.pass.is_none()
+            && self.env.now.steady >= self.checkpointer.not_before
+            && self.checkpointer.rounds.owes(self.env.raft.loop_id(), self.is_checkpoint_due())
+        {
             let most_cleaning = CLEANING_FACTOR * self.env.config.checkpoint_bytes;
             let share = |Group { replica, .. }: &Group| {
                 let cleaning = replica.saving.cleaning_bytes.min(most_cleaning);
@@ -106,8 +133,9 @@ impl Core {
             self.checkpointer.pass = Some(Pass {
                 done_bytes: 0,
                 total_bytes: shares.iter().map(|(_, weight)| weight).sum(),
-                covered: self.env.applied_bytes,
-                covered_large: self.env.large_bytes,
+                covered: self.env.applied_bytes.own(),
+                covered_large: self.env.large_bytes.own(),
+                applied_before: self.checkpointer.needs.ever_applied_bytes,
                 urgent: std::mem::take(&mut self.env.wants_checkpoint),
                 writing: false,
                 has_failed: false,
@@ -119,7 +147,7 @@ impl Core {
         self.continue_checkpoint();
     }
 
-    fn is_checkpoint_due(&self, growth: u64) -> bool {
+    fn is_checkpoint_due(&self) -> bool {
         let (env, usual) = (&self.env, self.env.config.checkpoint_every);
         let every = match self.groups.values().any(|group| group.replica.has_news()) {
             false => IDLE_FACTOR * usual,
@@ -127,25 +155,24 @@ impl Core {
             true => usual,
         };
         let every = every.min(self.purge_checkpoints_every().unwrap_or(every));
-        let jitter = self.checkpointer.jitter;
-        let is_due = env.wants_checkpoint
+        let Checkpointer { jitter, needs, .. } = self.checkpointer;
+        env.wants_checkpoint
             || env.are_checkpoints_behind()
             || env.needs_memory_back()
             || self.cache_pressure() > 0.0
-            || env.applied_bytes.max(growth / 4) as f64
+            || env.applied_bytes.total().max(needs.growth_bytes / 4) as f64
                 >= jitter * env.config.checkpoint_bytes as f64
-            || env.since(self.checkpointer.last_began) >= every.mul_f64(jitter);
-        is_due && env.now.steady >= self.checkpointer.not_before
+            || env.since(self.checkpointer.last_began) >= every.mul_f64(jitter)
     }
 
     /// It is 0 once changed pages that nobody uses fill a third of the cache, and 1 once they fill all.
     fn cache_pressure(&self) -> f64 {
-        let budget = self.env.config.page_cache_bytes.max(self.env.config.parcel_bytes as u64);
+        let budget = self.env.cache_share.budget_bytes().max(self.env.config.parcel_bytes as u64);
         1.5 * self.eviction.stuck_bytes() as f64 / budget as f64 - 0.5
     }
 
     fn continue_checkpoint(&mut self) {
-        let (cache_pressure, is_purge_urgent) = (self.cache_pressure(), self.is_purge_urgent());
+        let needs = self.checkpointer.needs;
         while let Some(pass) = self.checkpointer.pass.as_mut().filter(|pass| !pass.writing) {
             let Some(&(key, weight)) = pass.shares.last() else { return self.finish_checkpoint() };
             let Some(group) = self.groups.get_mut(&key.id).filter(|it| it.key() == key) else {
@@ -157,10 +184,10 @@ impl Core {
                 done_bytes: pass.done_bytes + saving.done_bytes().min(weight),
                 total_bytes: pass.total_bytes,
                 elapsed: env.since(self.checkpointer.last_began),
-                applied_bytes: env.applied_bytes - pass.covered,
-                cache_pressure,
+                applied_bytes: needs.ever_applied_bytes - pass.applied_before,
+                cache_pressure: needs.cache_pressure,
                 urgent: pass.urgent
-                    || is_purge_urgent
+                    || needs.is_urgent
                     || env.wants_checkpoint
                     // Writers wait for it, so what is applied no longer sets its pace.
                     || env.are_checkpoints_behind()
@@ -201,6 +228,7 @@ impl Core {
         if has_ended {
             pass.end_share();
         }
+        self.share_needs();
         self.continue_checkpoint();
     }
 
@@ -210,12 +238,17 @@ impl Core {
             self.checkpointer.not_before = self.env.now.steady + RETRY_AFTER;
             self.env.wants_checkpoint = true;
         } else {
-            metrics::counter!("tidewater_checkpoints_total").increment(1);
             let took = self.env.since(self.checkpointer.last_began);
             tracing::debug!(bytes = pass.total_bytes, ?took, "checkpointed");
             self.eviction.note_checkpoint();
-            self.env.applied_bytes -= pass.covered;
-            self.env.large_bytes -= pass.covered_large;
+            self.env.applied_bytes.subtract(pass.covered);
+            self.checkpointer.covered_bytes += pass.covered;
+            self.env.large_bytes.subtract(pass.covered_large);
+        }
+        // No loop may ask for the next round for the sake of what this one has just written.
+        self.share_needs();
+        if self.checkpointer.rounds.end_part(self.env.raft.loop_id(), pass.has_failed) {
+            metrics::counter!("tidewater_checkpoints_total").increment(1);
         }
         self.measure_disk();
     }

@@ -31,8 +31,12 @@ const OPENINGS: usize = 16;
 /// alone, which costs about half as much again. So it is asked while it has this share of the pages.
 const WORTHWHILE_HITS: f32 = 1.0 / 3.0;
 /// Otherwise it is asked once in this many misses, and each answer has this weight.
-const ASK_EVERY: u32 = 32;
+const ASK_EVERY: u32 = 256;
 const WEIGHT_OF_AN_ANSWER: f32 = 1.0 / 32.0;
+/// A fixed [sample](Span::is_sampled) of the packs is always asked for, and always read through the kernel's cache.
+/// While that has less than this share of the sample, the rest is read past it, which takes a fifth less CPU.
+const USELESS_HITS: f32 = 0.25;
+const WEIGHT_OF_A_SAMPLE: f32 = 1.0 / 128.0;
 
 #[derive(Clone, Copy)]
 pub struct ReadId {
@@ -40,13 +44,18 @@ pub struct ReadId {
     pub span: Span,
 }
 
+impl ReadId {
+    pub fn group(&self) -> tidewater_model::GroupId {
+        self.term.group.id
+    }
+}
+
 /// What a call that has missed a page carries from one run to the next.
 #[derive(Default)]
 pub struct Cold {
     pieces: Pieces,
     misses: u8,
-    /// How many pages it had read by its last miss.
-    pages_read: u32,
+    own_pages: Vec<u32>,
 }
 
 /// One leader's calls that wait for reads.
@@ -60,6 +69,8 @@ pub struct ColdRequests {
     openings: usize,
     /// The share of its latest answers in which the kernel's cache lacked a page.
     kernel_misses: f32,
+    /// The same for the sample alone.
+    sample_misses: f32,
     misses_since_asking: u32,
     misses: MissCounter,
 }
@@ -91,7 +102,7 @@ impl ColdRequests {
     /// Gives a reader what the call's earlier runs have fetched.
     pub fn equip(&self, call: &mut Call, reader: &mut Reader<'_>) {
         if let Some(cold) = &mut call.cold {
-            reader.pages_read_before = cold.pages_read;
+            reader.own_pages = std::mem::take(&mut cold.own_pages);
             cold.pieces.lacking.clear();
             *reader.pieces() = std::mem::take(&mut cold.pieces);
         }
@@ -106,15 +117,21 @@ impl ColdRequests {
         for _ in 0..std::mem::take(&mut pieces.kernel_hits) {
             self.note_answer(0.0);
         }
+        if let Some(was_found) = pieces.sample.take() {
+            self.sample_misses += WEIGHT_OF_A_SAMPLE * (f32::from(!was_found) - self.sample_misses);
+        }
         if !has_missed {
             return;
         }
-        match pieces.skips_kernel {
-            true => self.misses_since_asking += 1,
-            false => self.note_answer(1.0),
+        match std::mem::take(&mut pieces.kernel_has_missed) {
+            true => self.note_answer(1.0),
+            false => self.misses_since_asking += 1,
+        }
+        if reader.misses == 1 {
+            pieces.lack_run();
         }
         let cold = call.cold.get_or_insert_default();
-        (cold.pieces, cold.pages_read) = (pieces, reader.pages_read_by_miss);
+        (cold.pieces, cold.own_pages) = (pieces, std::mem::take(&mut reader.own_pages));
     }
 
     fn note_answer(&mut self, missed: f32) {
@@ -158,7 +175,9 @@ impl Home<'_> {
     fn start_read(&mut self, span: Span) {
         let (id, packs) = (ReadId { term: self.term_key(), span }, &self.replica.pages.packs);
         if let Some(file) = packs.if_open(span.pack) {
-            return self.env.outputs.push(Output::Read(Read { id, file }));
+            let is_direct =
+                1.0 - self.leader.cold.sample_misses < USELESS_HITS && !span.is_sampled();
+            return self.env.outputs.push(Output::Read(Read { id, file, is_direct }));
         }
         if self.leader.cold.openings == OPENINGS {
             return self.leader.cold.unstarted.push_back(span);
@@ -166,7 +185,7 @@ impl Home<'_> {
         self.leader.cold.openings += 1;
         let packs = packs.clone();
         let open = move |disk: &dyn Disk| match packs.open(disk, span.pack) {
-            Ok(file) => Read { id, file }.run(),
+            Ok(file) => Read { id, file, is_direct: false }.run(),
             Err(error) => FinishedRead { id, bytes: Err(error) },
         };
         self.env.spawn(JobKind::Any, open, move |core, finished| {
@@ -202,8 +221,11 @@ impl Home<'_> {
         self.dispatch(call);
     }
 
-    /// Refuses the calls whose reads hang.
+    /// Refuses the calls whose reads hang, and has what the cache has let go of freed.
     pub(super) fn tend_cold_requests(&mut self) {
+        if !self.leader.cache.removed.is_empty() {
+            self.env.discard(std::mem::take(&mut self.leader.cache.removed));
+        }
         let is_late = |_: &u64, it: &mut Waiting| self.env.since(it.since) > LONGEST_WAIT;
         let late = Vec::from_iter(self.leader.cold.waiting.extract_if(is_late));
         for (_, Waiting { call, .. }) in late {

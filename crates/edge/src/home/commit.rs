@@ -233,14 +233,9 @@ impl Home<'_> {
         (latest.position, latest.version, latest.ticket) =
             (place.position, summary.version, ticket);
         self.leader.log.add_weight(summary.weight);
-        self.env.room.buffered += summary.weight;
+        self.env.room.buffered.add(summary.weight);
         let queue = self.replica.buffer.queue_of(place.db);
         self.leader.shipper.backlog.note_logged(queue, summary.cost, ticket);
-        self.leader.moves.note_changed(
-            place.db,
-            &summary.delta,
-            summary.weight,
-            self.env.now.steady,
-        );
+        self.leader.moves.note_changed(place.db, &summary.delta, summary.weight);
     }
 }

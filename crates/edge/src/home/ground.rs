@@ -24,7 +24,7 @@ impl Ground {
 
     pub fn inline_reader(&mut self) -> Reader<'_> {
         match self {
-            Self::Newest(view) => view.inline_reader(),
+            Self::Newest(view) => view.inline_reader_of_clone(),
             Self::Snapshot(view) => view.inline_reader(),
         }
     }

@@ -3,7 +3,7 @@
 use super::Home;
 use crate::entry::Item;
 use crate::env::{CallId, Reply};
-use crate::leader::{Call, CommitKind, Ready, Ticket};
+use crate::leader::{Call, CommitKind, Ready, Ticket, since_tick};
 use tidewater_model::planted::planted;
 use tidewater_model::{Code, Result};
 
@@ -128,7 +128,7 @@ impl Home<'_> {
 
     pub(super) fn close_time_if_due(&mut self) {
         let (log, state) = (&mut self.leader.log, &self.replica.state);
-        if log.is_idle_for(self.env, self.env.config.close_time_every)
+        if log.is_idle_for(self.env, since_tick(self.env, self.env.config.close_time_every))
             && state.registered
             && !state.retired
         {

@@ -71,6 +71,11 @@ impl Home<'_> {
                 }
             }
             GroupCall::Complete(db, copy) => self.complete_copy(*db, copy),
+            GroupCall::Fill(fill) => match self.unless_ready_for(fill) {
+                Ok(None) => return self.fill_copy(fill.clone(), call),
+                Ok(Some(need)) => Ok(need),
+                Err(refusal) => Err(refusal),
+            },
             GroupCall::Abandon(db) => self.abandon_copy(*db),
             GroupCall::Delete(db) => {
                 match self.replica.state.gone.get(db).and_then(|gone| gone.last_lsn) {
@@ -139,7 +144,7 @@ impl Home<'_> {
     /// folders too. A release must not end that while those may have to be put back.
     fn holds_back(&self, versions: &[Arc<StoredVersion>]) -> bool {
         let mark = self.replica.state.lineage.last_mark();
-        self.env.may_be_on_old_folder
+        self.env.doubting_folder.total() > 0
             && self.is_trusted()
             && (Timestamp(1)..self.env.started_at).contains(&mark)
             && versions.iter().any(|it| it.revision() > self.leader.apps.revision(it.app))
@@ -255,7 +260,7 @@ impl Home<'_> {
             }
             let (ticket, queue) = (home.log_ready(ready), home.replica.buffer.queue_of(first));
             home.leader.log.add_weight(weight);
-            home.env.room.buffered += weight;
+            home.env.room.buffered.add(weight);
             home.leader.shipper.backlog.note_logged(queue, cost, ticket);
             home.leader.sweep.restart();
             home.again_after(ticket, call);

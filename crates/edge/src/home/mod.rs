@@ -26,6 +26,7 @@ mod slow;
 mod sql;
 mod stages;
 mod status;
+mod sweeping;
 mod transactions;
 mod trial;
 mod turns;
@@ -67,7 +68,7 @@ pub struct Leader {
     pub locks: Locks,
     parked: Parked,
     cold: cold::ColdRequests,
-    quota: Quota,
+    pub quota: Quota,
     deferred: Deferred,
     turns: Turns<log::Then<turns::Given>>,
     pub shipper: Shipper,
@@ -364,9 +365,9 @@ impl Home<'_> {
         then: impl FnOnce(&mut Home<'_>, T) + Send + 'static,
     ) {
         let key = self.term_key();
-        self.env.slow_requests += usize::from(call.is_some());
+        self.env.slow_requests.add(call.is_some().into());
         self.env.spawn(kind, work, move |core, result| {
-            core.env.slow_requests -= usize::from(call.is_some());
+            core.env.slow_requests.subtract(call.is_some().into());
             if let Some(mut home) = core.home_in(key, call) {
                 then(&mut home, result);
             }

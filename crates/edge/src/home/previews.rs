@@ -196,7 +196,7 @@ impl Home<'_> {
         if !self.lock(db).has_room_for_slow_read(&call) {
             return self.enqueue_read(call);
         }
-        if self.env.slow_requests >= SLOW_REQUESTS {
+        if self.env.slow_requests.total() >= SLOW_REQUESTS {
             return self.shed(id);
         }
         let Ok(unsettled) = self.unsettled(&call, &wanted) else {

@@ -53,6 +53,14 @@ impl Ran {
         let (Self::Done(done, _) | Self::Rewrote(done, ..)) = self else { return false };
         done.transaction.as_ref().is_some_and(Transaction::is_new)
     }
+
+    /// Ends a transaction that it left open and that may write. What it committed stays. Its session
+    /// still names that transaction, so the client's next request is told that it has ended.
+    pub fn roll_back_writer(&mut self) {
+        if let Self::Done(done, _) | Self::Rewrote(done, ..) = self {
+            done.transaction.take_if(|open| !open.is_read_only());
+        }
+    }
 }
 
 /// The reply to a request that ended with its database at `position`.

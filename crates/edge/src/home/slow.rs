@@ -20,7 +20,7 @@ use tidewater_model::{Code, Position};
 use tidewater_replication::Disk;
 
 /// How many requests a node runs on other threads at once.
-pub(super) const SLOW_REQUESTS: usize = 256;
+pub(super) const SLOW_REQUESTS: u64 = 256;
 /// No result of this size fits the small budget.
 const LARGE_BYTES: usize = 512 << 10;
 
@@ -38,7 +38,7 @@ impl Home<'_> {
         let (db, id) = (call.db(), call.id);
         let (setting, place) = (self.setting(db), self.next_place(db, false));
         let holds_lock = transaction.as_ref().is_some_and(|(it, _)| !it.is_read_only());
-        let kind = if holds_lock { JobKind::Any } else { JobKind::Slow };
+        let kind = if holds_lock || self.is_catalog() { JobKind::Any } else { JobKind::Slow };
         let age = match &transaction {
             Some((it, _)) if it.is_large() => Duration::ZERO,
             Some((_, began)) => self.env.since(*began),
@@ -87,7 +87,8 @@ impl Home<'_> {
     /// Whether a try on the core's thread would most likely be thrown away. A wrong guess costs one
     /// hop, and is then forgotten.
     pub(super) fn should_start_slowly(&mut self, call: &Call) -> bool {
-        self.lock(call.db()).expects_large_read(call) && self.env.slow_requests < SLOW_REQUESTS
+        self.lock(call.db()).expects_large_read(call)
+            && self.env.slow_requests.total() < SLOW_REQUESTS
     }
 
     /// Tries a slow request as a read, which holds nobody up.
@@ -96,7 +97,7 @@ impl Home<'_> {
         if !self.lock(db).has_room_for_slow_read(&call) {
             return self.enqueue_read(call);
         }
-        if self.env.slow_requests >= SLOW_REQUESTS {
+        if self.env.slow_requests.total() >= SLOW_REQUESTS && !self.is_catalog() {
             return self.shed(call.id);
         }
         let view = match self.view(db) {

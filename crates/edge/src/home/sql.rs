@@ -34,6 +34,7 @@ pub struct Setting {
     seed: u128,
     pub next: Position,
     pub failed_upgrade: bool,
+    cluster_version: tidewater_model::updates::ClusterVersion,
 }
 
 impl Setting {
@@ -43,13 +44,14 @@ impl Setting {
         writes: Writes,
         budget: Budget,
     ) -> Context<'a> {
-        let Self { db, now, seed, next, failed_upgrade, .. } = *self;
+        let Self { db, now, seed, next, failed_upgrade, cluster_version, .. } = *self;
         Context {
             db,
             now,
             seed,
             next,
             failed_upgrade,
+            cluster_version,
             writes,
             budget,
             ..Context::new(pages, self.app.as_ref())
@@ -90,6 +92,7 @@ impl Home<'_> {
             db,
             app: self.app_of(db).map(Cow::into_owned),
             now: self.leader.log.trusted_time(self.env),
+            cluster_version: self.replica.state.cluster_version,
             seed: self.env.random.random(),
             next: self.next_place(db, false).position,
             failed_upgrade: self.latest(db).failed_upgrade || self.is_being_filled(db),
@@ -170,7 +173,9 @@ impl Home<'_> {
         self.env.raft.uncommitted_bytes(self.replica.id) > UNCOMMITTED_BYTES
             || self.leader.staging.count() > STAGED_ITEMS
             || self.env.are_checkpoints_behind()
-                && self.env.applied_bytes > self.env.config.most_unwritten_bytes + (128 << 20)
+                && !self.is_catalog()
+                && self.env.applied_bytes.total()
+                    > self.env.config.most_unwritten_bytes + (128 << 20)
     }
 
     pub(super) fn run_inline(&mut self, mut call: Call, weight: u64) {

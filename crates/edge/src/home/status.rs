@@ -77,6 +77,10 @@ impl Home<'_> {
                 self.replica.state.cluster_version,
                 self.replica.newly_failed(app).count() as u64,
             ),
+            spared: Since::new(
+                self.replica.state.cluster_version,
+                self.leader.sweep.spared.by_version(app),
+            ),
             rows_changed: self.replica.state.upgraded_rows.of(app),
             rollout: self.replica.state.versions.apps[&app].rollout().cloned(),
             last_used: self.leader.apps.last_used(app, newest).collect(),

@@ -21,6 +21,10 @@ use tidewater_model::sql::{Command, SqlReply, TransactionId};
 use tidewater_model::{Code, DbId, Position};
 use tidewater_replication::Disk;
 
+/// A client that begins each transaction in the request that ends the last never frees the lock. Once a
+/// call has waited this long, which is half of its time, that client's new transaction is rolled back.
+const LONGEST_CHAIN: Duration = Duration::from_secs(5);
+
 /// What a transaction's request runs on.
 struct Basis {
     /// The newest state if the request holds the lock.
@@ -40,7 +44,7 @@ impl Home<'_> {
         let has_unfinished = self.leader.locks.has_unfinished()
             || self.leader.staging.waiting_calls().next().is_some()
             || self.leader.turns.waiting_calls().next().is_some()
-            || self.env.slow_requests > 0 && self.env.raft.has_abdicated();
+            || self.env.slow_requests.total() > 0 && self.env.raft.has_abdicated();
         self.env.raft.set_unfinished(self.replica.id, has_unfinished);
     }
 
@@ -103,8 +107,12 @@ impl Home<'_> {
             call,
             Basis { ground: Ground::Newest(view), position, writes },
             open,
-            move |home, call, ran| {
-                let at = if ran.has_begun_anew() { home.env.now.steady } else { began.at };
+            move |home, call, mut ran| {
+                let now = home.env.now.steady;
+                if ran.has_begun_anew() && home.lock(db).has_kept_waiting(now, LONGEST_CHAIN) {
+                    ran.roll_back_writer();
+                }
+                let at = if ran.has_begun_anew() { now } else { began.at };
                 home.finish_locked(call, ran, Began { at, ..began });
             },
         );

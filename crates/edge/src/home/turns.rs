@@ -88,6 +88,9 @@ impl Home<'_> {
             let given = match turn.call {
                 Some(call) if self.env.callers.has_left(call) => Err(Client::has_gone()),
                 _ if self.stopped().is_some() => too_long("the home has stopped"),
+                Some(_) if self.yields_to_its_seal(turn.want.db()) => {
+                    too_long("the database is about to move")
+                }
                 _ => match self.try_turn(turn.want, turn.call) {
                     Ok(share) => Ok(share),
                     Err(why) if self.env.since(turn.since) >= LONGEST_WAIT => too_long(why),

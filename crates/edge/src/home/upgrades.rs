@@ -1,4 +1,4 @@
-//! Logs versions, and upgrades databases to them: when a request needs it, and by a slow sweep when
+//! Logs versions, and upgrades databases to them: when a request needs it, and by a slow [sweep](super::sweeping) when
 //! a version changes rows, gives them a value in a new column, or has a rule that they may break.
 //!
 //! An upgrade is a record of its own. One that fails leaves its database serving at the version that
@@ -7,6 +7,7 @@
 
 use super::Home;
 use super::commit::{Place, Prepared};
+use super::sweeping::MaySpare;
 use crate::entry::Item;
 use crate::env::CallId;
 use crate::leader::{
@@ -21,8 +22,6 @@ use tidewater_model::versions::StoredVersion;
 use tidewater_model::{Code, DbId, Error, Lsn, Result, Version};
 use tidewater_replication::Disk;
 
-/// How many databases the sweep may look at in one step.
-const SWEEP_LOOKS: usize = 4096;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// An upgrade that takes longer than this to fail doesn't get the lock for its next try.
 const QUICK_FAILURE: Duration = Duration::from_secs(1);
@@ -38,6 +37,7 @@ struct SlowUpgrade {
     known: UpgradeFailure,
     /// How much this try may change.
     memory_bytes: usize,
+    may_spare: MaySpare,
 }
 
 impl SlowUpgrade {
@@ -50,6 +50,7 @@ struct Verdict {
     failure: UpgradeFailure,
     /// As in [`UpgradeTry`].
     newest: Option<Version>,
+    is_spared: bool,
 }
 
 impl Home<'_> {
@@ -246,7 +247,14 @@ impl Home<'_> {
     ) {
         self.lock(db).take();
         let memory_bytes = self.env.upgrade_memory.first_try();
-        self.try_upgrade(SlowUpgrade { db, to, call, known, memory_bytes });
+        self.try_upgrade(SlowUpgrade { db, to, call, known, memory_bytes, may_spare: None });
+    }
+
+    /// For the sweep, which has found the database's lock free.
+    pub(super) fn upgrade_unless_spared(&mut self, db: DbId, may_spare: MaySpare) {
+        self.lock(db).take();
+        let (to, memory_bytes) = (self.begin_work(db).newest, self.env.upgrade_memory.first_try());
+        self.try_upgrade(SlowUpgrade { db, to, call: None, known: None, memory_bytes, may_spare });
     }
 
     /// Carries on once the upgrade has its turn, or frees the lock if that doesn't come.
@@ -302,9 +310,18 @@ impl Home<'_> {
             (self.setting(db), self.next_place(db, true), self.begin_work(db));
         let allowance = Allowance { memory_bytes, ..self.allowance_of(db) };
         let (known, started) = (upgrade.known.clone(), self.env.now.steady);
-        let is_step = is_put_off(known.as_ref());
+        let (is_step, may_spare) = (is_put_off(known.as_ref()), upgrade.may_spare.clone());
         let work = move |disk: &dyn Disk| -> Result<Option<(Option<Prepared>, Verdict)>, Fault> {
             let mut pages = view.reader(disk);
+            if let Some((_, tables)) = may_spare {
+                let context = setting.context(&mut pages, Writes::Allowed, Budget::Full);
+                if setting.engine.has_no_row_in(context, &tables) && pages.fault.is_none() {
+                    return Ok(Some((
+                        None,
+                        Verdict { failure: None, newest: None, is_spared: true },
+                    )));
+                }
+            }
             let context = setting.context(&mut pages, Writes::Allowed, Budget::Full);
             let upgraded = setting.engine.upgrade_within(context, to, &allowance);
             let newest = (!matches!(upgraded, Upgraded::Refused(_))).then_some(began.newest);
@@ -321,7 +338,7 @@ impl Home<'_> {
             };
             drop(pages);
             let prepared = commit.map(|commit| place.prepare(disk, view, &commit)).transpose()?;
-            Ok(Some((prepared, Verdict { failure, newest })))
+            Ok(Some((prepared, Verdict { failure, newest, is_spared: false })))
         };
         let id = upgrade.call_id();
         self.leader.sweep.note_started(id);
@@ -347,6 +364,10 @@ impl Home<'_> {
                             }
                         });
                     });
+                }
+                Ok(Some((None, Verdict { is_spared: true, .. }))) => {
+                    drop(share);
+                    home.spare(db, upgrade.may_spare.expect("it was asked for").0);
                 }
                 Ok(Some((None, _))) if is_step => home.give_up_step(upgrade),
                 Ok(Some((None, verdict))) => {
@@ -404,6 +425,7 @@ impl Home<'_> {
     pub(super) fn note_outcome(&mut self, db: DbId, failure: UpgradeFailure) {
         let outcome = if failure.is_some() { "failed" } else { "done" };
         metrics::counter!("tidewater_upgrades_total", "outcome" => outcome).increment(1);
+        self.leader.sweep.spared.forget(db..=db);
         let (at, newest) = (self.env.now.steady, Some(self.begin_work(db).newest));
         let latest = self.latest(db);
         latest.upgrade_tried = Some(UpgradeTry { lsn: latest.position.lsn, newest, at });
@@ -411,52 +433,6 @@ impl Home<'_> {
         let had_failed = std::mem::replace(&mut latest.failed_upgrade, failure.is_some());
         if had_failed || failure.is_some() {
             self.latest(db).ticket = self.log(&Item::UpgradeFailure { db, failure });
-        }
-    }
-
-    pub(super) fn sweep(&mut self) {
-        self.leader.sweep.upkeep();
-        self.continue_sweep();
-    }
-
-    fn resume_sweep(&mut self) {
-        self.leader.sweep.resume();
-        self.continue_sweep();
-    }
-
-    fn continue_sweep(&mut self) {
-        for _ in 0..SWEEP_LOOKS {
-            if self.env.room.shortage().is_some() {
-                return;
-            }
-            let Some((db, database)) = self.leader.sweep.next(&self.replica.state) else { return };
-            let app = database.identity.app.and_then(|app| self.leader.apps.get(app));
-            let failed = database.identity.failed_upgrade.is_some();
-            let version = database.identity.version;
-            if let Some(app) =
-                app.filter(|app| app.is_known_to_read_rows(version).is_none()).cloned()
-            {
-                self.leader.sweep.pause_at(db);
-                return self.spawn(
-                    None,
-                    move |_| app.reads_rows(version),
-                    |home, _| home.resume_sweep(),
-                );
-            }
-            let is_due = failed || app.is_some_and(|app| app.reads_rows(version));
-            // Only its pages say whether history has those.
-            let may_owe = app.is_some_and(|app| app.misses_defaults(Version(0), app.newest()));
-            if !(is_due || may_owe) || self.leader.rewrites.has(db) || self.is_being_filled(db) {
-                continue;
-            }
-            if self.lock(db).is_held() {
-                if is_due {
-                    self.leader.sweep.restart();
-                }
-            } else if !failed || self.should_retry_upgrade(db) {
-                self.leader.sweep.spend_quota();
-                self.upgrade(db, None, None);
-            }
         }
     }
 

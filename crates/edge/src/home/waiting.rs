@@ -3,7 +3,7 @@
 use super::Home;
 use crate::env::CallId;
 use crate::leader::{Call, Latest, Lock, count_shed};
-use tidewater_model::{Code, DbId};
+use tidewater_model::{Code, DbId, GroupId};
 
 impl Home<'_> {
     /// For a database that is here.
@@ -69,9 +69,14 @@ impl Home<'_> {
         }
     }
 
-    pub(super) fn serve_deferred(&mut self) {
+    pub fn serve_deferred(&mut self) {
         let deferred = self.leader.deferred.take(self.env.now.steady);
         deferred.into_iter().for_each(|call| self.dispatch(call));
+    }
+
+    /// Its calls are the cluster's own, so they don't give way to the load of the node's other groups.
+    pub(super) fn is_catalog(&self) -> bool {
+        self.replica.id == GroupId::CATALOG
     }
 
     pub(super) fn shed(&mut self, call: CallId) {

@@ -1,10 +1,10 @@
 //! Spares a new leader a wholly cold cache, with the [`Hint`]s that the last one sent.
 //!
-//! Followers keep only the hints, since keeping the pages would take two thirds of every cache.
+//! Followers keep the hints, and only [a few of the pages](crate::inheritance). All of them would take two
+//! thirds of every cache.
 
 use super::Home;
-use crate::packs::BLOCK_PAGES;
-use crate::pages::{Fetched, Hint, View};
+use crate::pages::{Hint, View};
 use crate::peer::{Body, PeerMessage};
 use rand::Rng;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use tidewater_replication::Disk;
 const HINT_EVERY: Duration = Duration::from_secs(1);
 const JOBS: usize = 4;
 const BLOCKS_PER_JOB: usize = 16;
-/// A group stops at this fraction of the node's cache, since the node's other groups need theirs.
+/// A group stops at this fraction of its loop's cache, since the loop's other groups need theirs.
 const CACHE_SHARE: u64 = 4;
 
 #[derive(Default)]
@@ -45,7 +45,8 @@ impl Home<'_> {
     }
 
     fn fetch_hinted(&mut self) {
-        if self.leader.cache.bytes() > self.env.config.page_cache_bytes / CACHE_SHARE {
+        let share = self.env.config.page_cache_bytes / self.env.config.loops as u64 / CACHE_SHARE;
+        if self.leader.cache.bytes() > share {
             self.leader.warming.wanted = Vec::new();
         }
         while self.leader.warming.jobs < JOBS && !self.leader.warming.wanted.is_empty() {
@@ -53,7 +54,10 @@ impl Home<'_> {
             let hints = wanted.split_off(wanted.len().saturating_sub(BLOCKS_PER_JOB));
             let views: Vec<_> = hints.into_iter().filter_map(|it| self.with_view(it)).collect();
             let work = move |disk: &dyn Disk| {
-                Vec::from_iter(views.into_iter().map(|(hint, view)| fetch(disk, hint, view)))
+                Vec::from_iter(views.into_iter().map(|(hint, mut view)| {
+                    hint.fetch(disk, &mut view);
+                    view.take_fetched()
+                }))
             };
             self.leader.warming.jobs += 1;
             self.spawn(None, work, |home, fetched| {
@@ -69,15 +73,4 @@ impl Home<'_> {
         let view = self.view(hint.db).inspect_err(|_| self.leader.warming.put_off.push(hint));
         Some((hint, view.ok()?))
     }
-}
-
-fn fetch(disk: &dyn Disk, hint: Hint, mut view: View) -> Fetched {
-    let first = hint.block * BLOCK_PAGES;
-    let numbers = first..view.head.pages.min(first + BLOCK_PAGES);
-    let mut reader = view.reader(disk);
-    for number in numbers.filter(|number| hint.pages >> (number - first) & 1 == 1) {
-        // A page that fails is left for the request that needs it to report.
-        _ = reader.bring(number);
-    }
-    view.take_fetched()
 }

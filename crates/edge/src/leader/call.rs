@@ -13,7 +13,7 @@ use tidewater_model::{Code, DbId, Error};
 /// How long a call may wait for a burst, a lock, a move or a repair before it is refused.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
-/// Counts a call that the home had no time to run, and gives the error for its caller.
+/// Counts a call that the home has no room for, and gives the error for its caller.
 pub fn count_shed() -> Error {
     metrics::counter!("tidewater_shed_requests_total").increment(1);
     Code::Unavailable.error("the home is overloaded: try again later")

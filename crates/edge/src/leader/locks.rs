@@ -363,6 +363,12 @@ impl<'a> Lock<'a> {
         self.active.resumed() == Some(id)
     }
 
+    /// Whether a call of no transaction has been waiting for it this long.
+    pub fn has_kept_waiting(&self, now: Duration, time: Duration) -> bool {
+        let oldest = self.active.queue.iter().find(|call| call.transaction().is_none());
+        oldest.is_some_and(|call| now >= call.arrived + time)
+    }
+
     /// Whether this transaction is open, and waits for its next request.
     pub fn keeps(&self, id: TransactionId) -> bool {
         matches!(&self.active.holder, Some(Holder::Transaction(open)) if open.id() == id)

@@ -1,5 +1,6 @@
 //! The pace of the sweep, which passes over a group's databases to upgrade those that are idle.
 
+use super::spared::{Spared, Sparing};
 use crate::env::CallId;
 use crate::state::{Database, State};
 use std::time::Duration;
@@ -30,6 +31,7 @@ pub struct Sweep {
     spent: Duration,
     /// It waits to learn whether the next database is due.
     is_paused: bool,
+    pub spared: Spared,
 }
 
 impl Sweep {
@@ -59,6 +61,8 @@ impl Sweep {
             self.next.filter(|_| has_budget && self.running < SWEEP_UPGRADES && !self.is_paused)?;
         let found = state.databases.range(next..).next();
         self.next = found.map(|(db, _)| db.next());
+        // Those in between have left the group.
+        self.spared.forget(next..found.map_or(DbId(u64::MAX), |it| *it.0));
         found.map(|(db, database)| (*db, database))
     }
 
@@ -79,6 +83,12 @@ impl Sweep {
 
     pub fn spend_quota(&mut self) {
         self.quota -= 1;
+    }
+
+    /// It has logged nothing, so only its time counts.
+    pub fn note_spared(&mut self, db: DbId, sparing: Sparing) {
+        self.spared.add(db, sparing);
+        self.quota += u32::from(self.resting == 0);
     }
 
     /// It counts any upgrade that no call waits for.

@@ -128,7 +128,7 @@ impl Ledger {
         self.bytes + self.added_bytes > (GROWTH * self.first_bytes).max(least_bytes)
     }
 
-    fn name(&self) -> String {
+    pub fn name(&self) -> String {
         format!("{:016x}", self.id)
     }
 

@@ -135,7 +135,7 @@ impl Home<'_> {
     fn earn_credit(&mut self) {
         let (bytes, moves) = (self.copy_bytes(), &mut self.leader.moves);
         let elapsed = self.env.since(moves.credited_at).min(4 * PACE);
-        let least = self.env.config.move_bytes_per_second / self.env.sending_groups.max(1) as u64;
+        let least = self.env.config.move_bytes_per_second / self.env.sending_groups.total().max(1);
         let of_link =
             |it: &Link| share_of_window((it.flights.len() + it.packing) * bytes, it.quickest);
         let rate =

@@ -130,11 +130,11 @@ impl Moves {
     }
 
     /// Notes a commit, whose record has this weight.
-    pub fn note_changed(&mut self, db: DbId, delta: &Delta, weight: u64, now: Duration) {
+    pub fn note_changed(&mut self, db: DbId, delta: &Delta, weight: u64) {
         if let Some(leaving) = self.leaving.get_mut(&db) {
             let pages =
                 delta.patches().filter(|patch| leaving.changed.insert(patch.number)).count();
-            leaving.brake.note_written(weight + (pages * PAGE_BYTES) as u64, now);
+            leaving.brake.note_written(weight + (pages * PAGE_BYTES) as u64);
         }
     }
 }
@@ -290,9 +290,7 @@ impl Home<'_> {
     /// Whether another round would shorten the pause.
     pub(super) fn is_far_behind(&self, db: DbId) -> bool {
         let leaving = &self.leader.moves.leaving[&db];
-        self.unsent_bytes(db) > self.env.config.parcel_bytes
-            && leaving.rounds < ROUNDS
-            && !leaving.brake.is_outrun()
+        self.unsent_bytes(db) > self.env.config.parcel_bytes && leaving.rounds < ROUNDS
     }
 
     /// What has been written that the present round doesn't send.

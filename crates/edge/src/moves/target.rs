@@ -53,7 +53,8 @@ impl Home<'_> {
             return answer(self.env, from, source, number, Answer::NeedsVersions(lags));
         }
         let waiting = self.leader.staging.bytes() / self.env.config.parcel_bytes;
-        let behind = self.env.applied_bytes > 2 * self.env.config.checkpoint_bytes.max(64 << 20);
+        let behind =
+            self.env.applied_bytes.total() > 2 * self.env.config.checkpoint_bytes.max(64 << 20);
         if self.stopped().is_some() || !urgent && (waiting >= WAITING_PARCELS || behind) {
             return answer(self.env, from, source, number, Answer::Busy);
         }
@@ -95,7 +96,7 @@ impl Home<'_> {
         let (mut item, weight) =
             if room { (Vec::new(), weight) } else { self.without_room(&parcel) };
         self.leader.moves.arriving_weight += weight;
-        self.env.room.buffered += weight;
+        self.env.room.buffered.add(weight);
         let heads: Vec<_> = parcel.parts.iter().map(|part| part.head).collect();
         self.leader.log.advance_clock(time);
         Item::Parcel { parcel: parcel.map(Packed::Owned), room }.encode(&mut item);

@@ -34,6 +34,8 @@ pub struct Source<'a> {
     packs: Arc<Packs>,
     /// The last that was read, by its last link and its length.
     chain: Option<((Place, u8), Chain)>,
+    /// That of the block which was last read from what is at hand. A short request may keep to it.
+    last_head: Option<((FileId, u32), Head)>,
     /// Where the blocks are, if only its file is read.
     pin: Option<Arc<Pin>>,
 }
@@ -56,17 +58,35 @@ pub(super) fn encode_link(file: FileId, block: u32, head: &Head, edits: &[u8], o
 
 impl<'a> Source<'a> {
     pub fn new(disk: &'a dyn Disk, packs: Arc<Packs>) -> Self {
-        Self { supply: Supply::Disk(OpenPacks::new(disk, false)), packs, chain: None, pin: None }
+        Self {
+            supply: Supply::Disk(OpenPacks::new(disk, false)),
+            packs,
+            chain: None,
+            last_head: None,
+            pin: None,
+        }
     }
 
     /// One that reads only what it is asked for, until that is a run.
     pub fn scattered(disk: &'a dyn Disk, packs: Arc<Packs>, pin: Option<Arc<Pin>>) -> Self {
-        Self { supply: Supply::Disk(OpenPacks::new(disk, true)), packs, chain: None, pin }
+        Self {
+            supply: Supply::Disk(OpenPacks::new(disk, true)),
+            packs,
+            chain: None,
+            last_head: None,
+            pin,
+        }
     }
 
     /// One that never waits for the disk.
     pub fn at_hand(packs: Arc<Packs>) -> Self {
-        Self { supply: Supply::AtHand(Pieces::default()), packs, chain: None, pin: None }
+        Self {
+            supply: Supply::AtHand(Pieces::default()),
+            packs,
+            chain: None,
+            last_head: None,
+            pin: None,
+        }
     }
 
     /// `None` if it may wait for the disk.
@@ -103,9 +123,15 @@ impl<'a> Source<'a> {
             open.reads_ahead |= run.len() > 1;
             return self.newest(file, run, bit(number));
         }
-        let head = self.head(file, number / BLOCK_PAGES);
-        if let Some(pieces) = self.pieces().filter(|_| run.len() > 1) {
-            pieces.run = head.image_span(head.in_image(run));
+        let block = (file, number / BLOCK_PAGES);
+        let known = self.last_head.filter(|(last, _)| *last == block);
+        let (_, head) = known.unwrap_or_else(|| (block, self.head(file, block.1)));
+        self.last_head = Some((block, head));
+        if let Some(pieces) = self.pieces().filter(|it| it.lacking.is_empty()) {
+            pieces.run = match run.len() {
+                1 => Span::default(),
+                _ => head.image_span(head.in_image(run)),
+            };
         }
         let slots = self.read(file, &head, number..number + 1, bit(number))?;
         if is_changed || head.edited & bit(number) != 0 {

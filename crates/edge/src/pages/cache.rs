@@ -7,6 +7,8 @@ use tidewater_model::DbId;
 
 /// A view with no more committed changes than this beyond its file is cheap to load again.
 const CHEAP_REPLAY: u64 = 4;
+/// A view that is larger than this takes too long to free on the loop.
+const SMALL_VIEW_BYTES: u64 = 512 << 10;
 /// Hints are drawn from this many uses of views, with this many blocks for each at most, and in all.
 const SAMPLED_USES: usize = 64;
 const HINTS_FOR_A_USE: usize = 64;
@@ -21,6 +23,10 @@ pub struct Cache {
     passed: usize,
     /// The first uses since hints were last taken. Busy databases are the likeliest to be here.
     sampled: Vec<DbId>,
+    /// What was fetched before the term began. Each view takes its part as it is loaded.
+    pub inherited: FxHashMap<DbId, Fetched>,
+    /// Large views that have been removed, for another thread to free.
+    pub removed: Vec<View>,
     insertions: u64,
     bytes: u64,
 }
@@ -80,11 +86,14 @@ impl Cache {
     pub fn take_hints(&mut self, mut random: impl FnMut() -> u32) -> Vec<Hint> {
         let sampled = std::mem::take(&mut self.sampled);
         let distinct = (0..).zip(&sampled).filter(|(at, db)| !sampled[..*at].contains(db));
-        let hints = distinct.filter_map(|(_, db)| self.get(*db)).flat_map(|view| {
-            let blocks = view.table.used_again(random()).take(HINTS_FOR_A_USE);
-            blocks.map(|(block, pages)| Hint { db: view.file.db, block, pages })
-        });
+        let hints = distinct.flat_map(|(_, db)| self.hints(*db, random()).take(HINTS_FOR_A_USE));
         hints.take(HINTS).collect()
+    }
+
+    /// A large database gives only the part that `random` picks.
+    pub fn hints(&self, db: DbId, random: u32) -> impl Iterator<Item = Hint> {
+        let blocks = self.get(db).into_iter().flat_map(move |view| view.table.used_again(random));
+        blocks.map(move |(block, pages)| Hint { db, block, pages })
     }
 
     pub fn put(&mut self, mut view: View) {
@@ -98,6 +107,9 @@ impl Cache {
             self.ring.retain(|(db, at)| views.get(db).is_some_and(|view| view.insertion == *at));
         }
         view.keep_fetched();
+        if let Some(pages) = self.inherited.remove(&db) {
+            view.adopt(pages);
+        }
         self.insertions += 1;
         self.bytes += view.memory_bytes();
         self.ring.push_back((db, self.insertions));
@@ -108,6 +120,8 @@ impl Cache {
     pub fn remove(&mut self, db: DbId) {
         if let Some(cached) = self.views.remove(&db) {
             self.bytes -= cached.view.memory_bytes();
+            self.removed
+                .extend(Some(cached.view).filter(|it| it.memory_bytes() > SMALL_VIEW_BYTES));
         }
     }
 

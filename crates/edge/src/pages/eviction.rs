@@ -1,4 +1,4 @@
-//! Keeps all of a node's caches within one budget, with one clock hand that goes round their pages.
+//! Keeps all of a loop's caches within one budget, with one clock hand that goes round their pages.
 //!
 //! The hand earns its way by what the caches gain, so eviction costs a constant for each page even if
 //! it can free nothing. Pages that only a checkpoint can free hurry the next one.
@@ -9,8 +9,8 @@ use tidewater_model::GroupId;
 
 /// How many bytes of pages the hand may pass for each that the caches gain.
 const EFFORT: u64 = 32;
-/// And in one burst, which makes about a millisecond.
-const BURST_BYTES: u64 = 32 << 20;
+/// And in one burst, which makes about a quarter of a millisecond.
+const BURST_BYTES: u64 = 8 << 20;
 
 #[derive(Default)]
 pub struct Eviction {
@@ -37,7 +37,7 @@ impl Eviction {
 
 impl Core {
     pub(crate) fn shrink_caches(&mut self) {
-        let (hand, budget) = (&mut self.eviction, self.env.config.page_cache_bytes);
+        let (hand, budget) = (&mut self.eviction, self.env.cache_share.budget_bytes());
         let mut cached: u64 = self.groups.values().map(Group::cache_bytes).sum();
         let earned = hand.earned_bytes + EFFORT * cached.saturating_sub(hand.cached_bytes);
         let (earned, mut passed) = (earned.min(EFFORT * cached), 0);

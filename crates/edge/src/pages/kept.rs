@@ -5,30 +5,33 @@
 
 use super::sparse;
 use crate::packs::{Slot, Slots, checksum};
-use std::hint::black_box;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use tidewater_engine::{PAGE_BYTES, Page, Patch};
+use tidewater_engine::{PAGE_BYTES, Page, Patch, leads_to_rows, prefetch};
 
 /// How many of the clock's laps a page outlasts for each in which it was used, and at most. A new
 /// one outlasts one lap, so a scan pushes out no page that is used again and again.
 const LAPS_FOR_A_USE: u8 = 3;
 const MOST_LAPS: u8 = 12;
 /// Fetching any page costs the same, so one that takes a fraction of the room stays that many times as long.
-const MOST_WORTH: u64 = 8;
+/// A page of an index stays twice as long again.
+const MOST_WORTH: u16 = 8;
 const UNIT_BYTES: usize = 16;
-const CPU_LINE_BYTES: usize = 64;
+/// The counts that lie before what an `Arc` holds.
+const COUNTS_BYTES: usize = 2 * size_of::<usize>();
+/// With these bytes apart, the runs of a full page take 1,024 from the allocator, and not its next size of 1,280.
+const START_BYTES: usize = 20;
 
 pub struct Kept {
     /// As in a [`Slot`].
     pub revision: u64,
+    /// The first bytes of a whole page, or else its checksum.
+    start: [u8; START_BYTES],
     runs: Arc<[u8]>,
     /// The mask of the chunks that may differ in the packs.
     changed: u64,
     /// Whether the runs go over zeros, and not over the packs' page.
     is_whole: bool,
-    /// The checksum of the page, if it isn't whole.
-    check: u32,
     /// The memory of its runs, in [`UNIT_BYTES`]. The clock's hand needs that of every page that it passes.
     units: u8,
     laps: u8,
@@ -41,67 +44,79 @@ impl Clone for Kept {
     }
 }
 
-/// With what the allocator rounds up, which has four sizes for each power of two.
-fn units_for(runs: &[u8]) -> u8 {
-    let asked = runs.len() + 2 * size_of::<usize>();
-    let given = asked.next_multiple_of((asked.next_power_of_two() / 8).max(UNIT_BYTES));
-    (given / UNIT_BYTES).try_into().expect("a page's runs take at most 2.5 times its size")
+/// What an `Arc` of this many bytes takes from the allocator, which has four sizes for each power of two.
+pub fn shared_bytes(bytes: usize) -> usize {
+    let asked = bytes + COUNTS_BYTES;
+    let step = (asked.next_power_of_two() / 8).max(UNIT_BYTES);
+    (asked + step - 1) & !(step - 1)
 }
 
 impl Kept {
-    fn new(revision: u64, runs: Vec<u8>, changed: u64) -> Self {
-        let (units, runs, is_used) = (units_for(&runs), runs.into(), false.into());
+    fn new(revision: u64, start: [u8; START_BYTES], runs: &[u8], changed: u64) -> Self {
+        let units = shared_bytes(runs.len()) / UNIT_BYTES;
+        let units = units.try_into().expect("a page's runs take at most 2.5 times its size");
+        let (runs, is_used) = (runs.into(), false.into());
+        Self { revision, start, runs, changed, is_whole: true, units, laps: 0, is_used }
+    }
+
+    fn whole(revision: u64, page: &Page, changed: u64) -> Self {
+        let start = *page.first_chunk().expect("a page is longer");
         let kept =
-            Self { revision, runs, changed, is_whole: true, check: 0, units, laps: 0, is_used };
+            Self::new(revision, start, &sparse::without_zeros_from(page, START_BYTES), changed);
         Self { laps: kept.worth(), ..kept }
     }
 
     fn worth(&self) -> u8 {
-        (PAGE_BYTES as u64 * 3 / 2 / self.bytes()).clamp(1, MOST_WORTH) as u8
+        let bytes = self.bytes() as u16 + size_of::<Self>() as u16;
+        let by_size = (PAGE_BYTES as u16 * 3 / 2 / bytes).clamp(1, MOST_WORTH) as u8;
+        by_size << u8::from(leads_to_rows(self.start[0]))
     }
 
     /// A page that was read from the packs, and completed with `part` if there is one.
     pub fn fetched(slot: &Slot, part: Option<&Self>) -> Self {
-        let changed = part.map_or(0, |part| part.changed);
-        Self::new(slot.revision, sparse::without_zeros(&slot.page), changed)
+        Self::whole(slot.revision, &slot.page, part.map_or(0, |part| part.changed))
     }
 
     /// A page of which the packs have nothing.
     pub fn added(revision: u64, page: &Page) -> Self {
-        Self::new(revision, sparse::without_zeros(page), u64::MAX)
+        Self::whole(revision, page, u64::MAX)
     }
 
     /// What the packs lack of a page with this checksum.
-    pub fn part(revision: u64, runs: Vec<u8>, check: u32) -> Self {
-        let changed = sparse::touched(&runs);
-        Self { is_whole: false, check, laps: 0, ..Self::new(revision, runs, changed) }
+    pub fn part(revision: u64, runs: &[u8], check: u32) -> Self {
+        let mut start = [0; START_BYTES];
+        start[..size_of::<u32>()].copy_from_slice(&check.to_le_bytes());
+        Self { is_whole: false, ..Self::new(revision, start, runs, sparse::touched(runs)) }
     }
 
     pub fn is_whole(&self) -> bool {
         self.is_whole
     }
 
+    /// Of its runs.
     pub fn bytes(&self) -> u64 {
-        (usize::from(self.units) * UNIT_BYTES + size_of::<Self>()) as u64
+        (usize::from(self.units) * UNIT_BYTES) as u64
     }
 
     /// Its part of the memory that it shares with its clones.
     pub fn share_of_bytes(&self) -> usize {
-        (self.bytes() as usize / Arc::strong_count(&self.runs)).max(size_of::<Self>())
+        self.bytes() as usize / Arc::strong_count(&self.runs) + size_of::<Self>()
     }
 
-    /// Has the CPU fetch all of it from memory at once.
-    pub fn touch(&self) {
-        black_box(self.runs.iter().step_by(CPU_LINE_BYTES).fold(0, |all, byte| all | byte));
+    pub fn prefetch(&self) {
+        prefetch(self.runs.as_ptr(), self.runs.len());
     }
 
-    pub fn runs(&self) -> &[u8] {
-        &self.runs
+    /// For a page that is about to be dropped.
+    pub fn prefetch_count(&self) {
+        prefetch(self.runs.as_ptr().wrapping_sub(COUNTS_BYTES), 1);
     }
 
     /// For a whole page.
     pub fn copy_to(&self, page: &mut Page) {
+        self.prefetch();
         page.fill(0);
+        page[..START_BYTES].copy_from_slice(&self.start);
         sparse::apply(&self.runs, page);
     }
 
@@ -121,15 +136,8 @@ impl Kept {
         self.copy_to(page);
         let old = *page;
         patch.apply(page);
-        let runs = sparse::without_zeros(page);
-        Self {
-            revision,
-            units: units_for(&runs),
-            runs: runs.into(),
-            changed: self.changed | sparse::differing(&old, page),
-            is_used: self.is_used.load(Relaxed).into(),
-            ..*self
-        }
+        let kept = Self::whole(revision, page, self.changed | sparse::differing(&old, page));
+        Self { laps: self.laps, is_used: self.is_used.load(Relaxed).into(), ..kept }
     }
 
     /// Lays a part over the packs' page, which needn't be sound: if the result matches, it is right.
@@ -138,7 +146,9 @@ impl Kept {
         packed.slot(number).filter(|slot| slot.revision >= self.revision).or_else(|| {
             let mut page = *packed.numbers().contains(&number).then(|| packed.unchecked(number))?;
             sparse::apply(&self.runs, &mut page);
-            (checksum(&page) == self.check).then_some(Slot { revision: self.revision, page })
+            self.start
+                .starts_with(&checksum(&page).to_le_bytes())
+                .then_some(Slot { revision: self.revision, page })
         })
     }
 
@@ -166,7 +176,7 @@ impl Kept {
             let mut page = [0; PAGE_BYTES];
             self.copy_to(&mut page);
             let runs = sparse::of_chunks(&page, self.changed);
-            *self = Self::part(self.revision, runs, checksum(&page));
+            *self = Self::part(self.revision, &runs, checksum(&page));
         }
     }
 }

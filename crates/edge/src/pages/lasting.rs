@@ -81,7 +81,7 @@ impl Lasting {
 
     /// As [`View::inline_reader`].
     pub fn inline_reader(&mut self) -> Reader<'_> {
-        self.view.inline_reader().with_replaced(&self.replaced)
+        self.view.inline_reader_of_clone().with_replaced(&self.replaced)
     }
 
     /// As [`View::fetched`].

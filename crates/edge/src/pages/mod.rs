@@ -28,7 +28,7 @@ pub use backlog::Backlog;
 pub use cache::{Cache, Step};
 pub use change::{PageChange, WholePages};
 pub use eviction::Eviction;
-pub use hints::{Hint, Hints};
+pub use hints::{Hint, Hints, first_pages};
 pub use lasting::Lasting;
 pub use overlay::Overlay;
 pub use reader::{Fault, Reader};

@@ -33,7 +33,8 @@ struct Walk {
 }
 
 impl Pattern {
-    pub fn note_read(&mut self, number: u32) {
+    /// Returns how many steps its walk has made, which is negative if that goes backwards.
+    pub fn note_read(&mut self, number: u32) -> i32 {
         let near = self.walks.iter().position(|it| it.last.abs_diff(number) <= NEAR_PAGES);
         let steps = near.map_or(0, |near| {
             let Walk { last, steps } = self.walks[near];
@@ -42,6 +43,7 @@ impl Pattern {
         });
         self.walks.copy_within(..near.unwrap_or(WALKS - 1), 1);
         self.walks[0] = Walk { last: number, steps };
+        steps
     }
 
     /// What to fetch for the page that was noted last. It lies within one block.
@@ -68,7 +70,7 @@ mod tests {
 
     fn fetch_after(reads: &[u32]) -> Range<u32> {
         let mut pattern = Pattern::default();
-        reads.iter().for_each(|number| pattern.note_read(*number));
+        reads.iter().for_each(|number| _ = pattern.note_read(*number));
         pattern.next_fetch()
     }
 

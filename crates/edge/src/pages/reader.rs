@@ -12,6 +12,8 @@ use tidewater_replication::Disk;
 
 /// How many pages a request may fetch on a serving thread.
 const INLINE_FETCHES: u32 = 256;
+/// How many of those it remembers.
+const OWN_PAGES: usize = 128;
 /// How many pages of one request are kept, so that a scan doesn't flood the cache.
 const KEPT_FETCHES: u32 = 8192;
 
@@ -42,17 +44,18 @@ pub struct Reader<'a> {
     view: &'a mut View,
     /// For a snapshot that lasts.
     replaced: Option<&'a Replaced>,
+    /// Whether the view is the cache's own, so that fetched pages go straight into its table.
+    is_cached: bool,
     source: Source<'a>,
     /// The pages that were read last.
     run: Option<Slots>,
     pattern: Pattern,
-    pages_read: u32,
-    /// How far an earlier run of the same request came. Reading those pages again is no further use.
-    pub pages_read_before: u32,
+    /// The pages that this request has fetched, in any of its runs. Reading them again is no further use.
+    pub own_pages: Vec<u32>,
     /// Why the engine was refused a page.
     pub fault: Option<Fault>,
-    /// How many pages it had been asked for when it first refused one for lack of its bytes.
-    pub pages_read_by_miss: u32,
+    /// How many pages it has refused for lack of their bytes.
+    pub misses: u32,
 }
 
 impl View {
@@ -65,13 +68,13 @@ impl View {
         Reader {
             view: self,
             replaced: None,
+            is_cached: false,
             source,
             run: None,
             pattern: Pattern::default(),
-            pages_read: 0,
-            pages_read_before: 0,
+            own_pages: Vec::new(),
             fault: None,
-            pages_read_by_miss: 0,
+            misses: 0,
         }
     }
 
@@ -87,6 +90,11 @@ impl View {
 
     /// Pages for the core's thread, which gives up on a request that needs the disk, or much of its file.
     pub fn inline_reader(&mut self) -> Reader<'_> {
+        Reader { is_cached: true, ..self.inline_reader_of_clone() }
+    }
+
+    /// The same for a snapshot, whose cache can [adopt](super::Cache::adopt) what it has fetched.
+    pub fn inline_reader_of_clone(&mut self) -> Reader<'_> {
         self.reader_from(Source::at_hand(self.packs.clone()))
     }
 
@@ -128,13 +136,7 @@ impl<'a> Reader<'a> {
         if let Some(slot) = self.run.as_ref().and_then(slot) {
             return Ok(slot);
         }
-        let run = self
-            .source
-            .run_with(self.view.file, (number, part.is_some()), numbers)
-            .map_err(Fault::from);
-        if matches!(run, Err(Fault::Loading)) && self.pages_read_by_miss == 0 {
-            self.pages_read_by_miss = self.pages_read;
-        }
+        let run = self.source.run_with(self.view.file, (number, part.is_some()), numbers);
         slot(self.run.insert(run?)).ok_or_else(|| Fault::Damaged(vec![number]))
     }
 
@@ -156,7 +158,44 @@ impl<'a> Reader<'a> {
     }
 
     fn keep(&mut self, number: u32, slot: &Slot) {
-        self.view.fetched.insert(number, Kept::fetched(slot, self.view.table.get(number)));
+        match self.is_cached {
+            true => self.view.table.update(number, |part| Kept::fetched(slot, part)),
+            false => {
+                let page = Kept::fetched(slot, self.view.table.get(number));
+                self.view.fetched.insert(number, page);
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn read_uncached(&mut self, number: u32, page: &mut Page) -> Result<(), PageFault> {
+        // The request that fetched a page often reads it twice, which says nothing of its worth.
+        if let Some(kept) = self.view.fetched.get(&number) {
+            kept.copy_to(page);
+            return Ok(());
+        }
+        let is_full = self.source.pieces().map(|it| it.lacks_much());
+        if is_full.is_some_and(|is_full| is_full || self.pattern.fetches >= INLINE_FETCHES) {
+            return Err(PageFault::WouldBlock);
+        }
+        let slot = self.fetch(number).map_err(|fault| match fault {
+            // After a miss the engine only guesses at what it will need.
+            fault if self.misses == 0 && !matches!(fault, Fault::Loading) => {
+                PageFault::Failed(self.fault.insert(fault).to_string())
+            }
+            _ => {
+                self.misses += 1;
+                PageFault::WouldBlock
+            }
+        })?;
+        *page = slot.page;
+        if self.pattern.fetches <= KEPT_FETCHES {
+            self.keep(number, &slot);
+        }
+        if is_full.is_some() && self.own_pages.len() < OWN_PAGES {
+            self.own_pages.push(number);
+        }
+        Ok(())
     }
 }
 
@@ -166,31 +205,18 @@ impl Pages for Reader<'_> {
     }
 
     fn read(&mut self, number: u32, page: &mut Page) -> Result<(), PageFault> {
-        self.pages_read = self.pages_read.saturating_add(1);
         if let Some(kept) = self.view.table.get(number).filter(|it| it.is_whole()) {
-            if self.pages_read > self.pages_read_before {
+            if !self.own_pages.contains(&number) {
                 kept.note_use();
             }
-            self.pattern.note_read(number);
             kept.copy_to(page);
+            // Our header and SQLite's come first, and are no walk.
+            let steps = if number > 1 { self.pattern.note_read(number) } else { 0 };
+            if steps != 0 {
+                self.view.table.prefetch_beyond(number, steps > 0);
+            }
             return Ok(());
         }
-        // The request that fetched a page often reads it twice, which says nothing of its worth.
-        if let Some(kept) = self.view.fetched.get(&number) {
-            kept.copy_to(page);
-            return Ok(());
-        }
-        if self.pattern.fetches >= INLINE_FETCHES && self.source.pieces().is_some() {
-            return Err(PageFault::WouldBlock);
-        }
-        let slot = self.fetch(number).map_err(|fault| match fault {
-            Fault::Loading => PageFault::WouldBlock,
-            fault => PageFault::Failed(self.fault.insert(fault).to_string()),
-        })?;
-        *page = slot.page;
-        if self.pattern.fetches <= KEPT_FETCHES {
-            self.keep(number, &slot);
-        }
-        Ok(())
+        self.read_uncached(number, page)
     }
 }

@@ -37,7 +37,7 @@ fn fold(edits: &[(u64, Edit<'_>)]) -> Kept {
     let ([page, other], revision) = (&pages, edits[edits.len() - 1].0);
     match logged {
         Some(check) if page != other || checksum(page) != check => {
-            Kept::part(revision, sparse::in_common(page, other), check)
+            Kept::part(revision, &sparse::in_common(page, other), check)
         }
         _ => Kept::added(revision, page),
     }

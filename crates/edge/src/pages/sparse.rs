@@ -10,6 +10,32 @@ use tidewater_engine::{PAGE_BYTES, Page};
 const CHUNK_BYTES: usize = PAGE_BYTES / u64::BITS as usize;
 const RUN_HEADER_BYTES: usize = 4;
 
+/// Runs on the stack, for a caller that copies them to where they will stay.
+pub struct Runs {
+    /// Each run but the last is followed by a gap, which is longer than a header.
+    bytes: [u8; RUN_HEADER_BYTES + PAGE_BYTES],
+    length: usize,
+}
+
+impl std::ops::Deref for Runs {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes[..self.length]
+    }
+}
+
+impl Runs {
+    fn of(page: &Page, ranges: impl Iterator<Item = Range<usize>>) -> Self {
+        let mut runs = Self { bytes: [0; _], length: 0 };
+        encode(page, ranges, |part| {
+            runs.bytes[runs.length..][..part.len()].copy_from_slice(part);
+            runs.length += part.len();
+        });
+        runs
+    }
+}
+
 /// The mask of the chunks in which two pages differ.
 pub fn differing(old: &Page, new: &Page) -> u64 {
     let pairs = old.as_chunks::<CHUNK_BYTES>().0.iter().zip(new.as_chunks::<CHUNK_BYTES>().0);
@@ -17,17 +43,25 @@ pub fn differing(old: &Page, new: &Page) -> u64 {
 }
 
 /// The runs of a page's chunks that are in the mask.
-pub fn of_chunks(page: &Page, mask: u64) -> Vec<u8> {
-    encode(page, ranges(mask))
+pub fn of_chunks(page: &Page, mask: u64) -> Runs {
+    Runs::of(page, ranges(mask))
 }
 
 /// The runs that make a page out of zeros.
-pub fn without_zeros(page: &Page) -> Vec<u8> {
+pub fn without_zeros(page: &Page) -> Runs {
+    without_zeros_from(page, 0)
+}
+
+/// The same for its bytes from `first` on.
+pub fn without_zeros_from(page: &Page, first: usize) -> Runs {
     let trimmed = |range: Range<usize>| {
         let zeros = page[range.clone()].iter().rev().take_while(|byte| **byte == 0).count();
-        range.start..range.end - zeros
+        range.start.max(first)..range.end - zeros
     };
-    encode(page, ranges(differing(&[0; PAGE_BYTES], page)).map(trimmed))
+    let is_used = |chunk: &[u8; CHUNK_BYTES]| u128::from_ne_bytes(*chunk) != 0;
+    let used =
+        page.as_chunks().0.iter().rev().fold(0, |mask, it| mask << 1 | u64::from(is_used(it)));
+    Runs::of(page, ranges(used).map(trimmed).filter(|range| !range.is_empty()))
 }
 
 /// The runs of exactly those bytes that two pages have in common.
@@ -38,7 +72,9 @@ pub fn in_common(page: &Page, other: &Page) -> Vec<u8> {
         end = (start..PAGE_BYTES).find(|&at| page[at] != other[at]).unwrap_or(PAGE_BYTES);
         Some(start..end)
     };
-    encode(page, std::iter::from_fn(next))
+    let mut runs = Vec::new();
+    encode(page, std::iter::from_fn(next), |part| runs.extend_from_slice(part));
+    runs
 }
 
 /// The mask of the chunks that some runs touch.
@@ -61,14 +97,11 @@ fn ranges(mut mask: u64) -> impl Iterator<Item = Range<usize>> {
     })
 }
 
-fn encode(page: &Page, ranges: impl Iterator<Item = Range<usize>>) -> Vec<u8> {
-    let mut runs = Vec::with_capacity(RUN_HEADER_BYTES + PAGE_BYTES);
+fn encode(page: &Page, ranges: impl Iterator<Item = Range<usize>>, mut put: impl FnMut(&[u8])) {
     for range in ranges {
-        let header = [range.start as u16, range.len() as u16].map(u16::to_le_bytes);
-        runs.extend_from_slice(header.as_flattened());
-        runs.extend_from_slice(&page[range]);
+        put([range.start as u16, range.len() as u16].map(u16::to_le_bytes).as_flattened());
+        put(&page[range]);
     }
-    runs
 }
 
 /// It ends at padding, and at damage that makes no sense, which the page's checksum then shows.

@@ -1,22 +1,27 @@
 //! The pages of one database that are in memory. A clone is cheap, and never sees later changes.
 
-use super::kept::Kept;
+use super::kept::{Kept, shared_bytes};
 use std::sync::Arc;
+use tidewater_engine::prefetch;
 
 const LEAF_PAGES: u32 = crate::packs::BLOCK_PAGES;
 /// A change beside a clone copies one leaf, one branch and the list of branches.
 const BRANCH_LEAVES: usize = 128;
 /// How many leaves' places the clock's hand passes in one step.
 const STEP_LEAVES: usize = 32;
-const LEAF_BYTES: u64 = 64;
+/// A leaf's room grows by this many pages.
+const ROOM_STEP: usize = 4;
+/// How many of the pages that follow one are fetched into the CPU's cache, for a reader that walks.
+const PREFETCHED_PAGES: usize = 2;
 
-type Branch = Arc<[Option<Arc<Leaf>>]>;
+type Branch = Arc<[Option<Leaf>]>;
 
+/// It lies in its branch, so a page is two steps from there.
 #[derive(Clone, Default)]
 struct Leaf {
-    /// A bit for each of `pages`, which are in order.
+    /// A bit for each of `pages`, which are in order. The rest of that is room for more.
     present: u64,
-    pages: Vec<Kept>,
+    pages: Arc<[Option<Kept>]>,
 }
 
 #[derive(Clone, Default)]
@@ -53,10 +58,25 @@ impl Leaf {
         if self.present & bit == 0 { Err(place) } else { Ok(place) }
     }
 
+    fn len(&self) -> usize {
+        self.present.count_ones() as usize
+    }
+
+    /// Its own memory, without its pages' runs.
+    fn bytes(&self) -> u64 {
+        if self.pages.is_empty() { 0 } else { shared_bytes(size_of_val(&*self.pages)) as u64 }
+    }
+
+    fn fit_room_to(&mut self, count: usize) {
+        let old = Arc::make_mut(&mut self.pages);
+        let room = 0..count.next_multiple_of(ROOM_STEP);
+        self.pages = room.map(|at| old.get_mut(at).and_then(Option::take)).collect();
+    }
+
     /// The mask of the pages that were used again after they came.
     fn used_again(&self) -> u64 {
         let offsets = (0..LEAF_PAGES).filter(|offset| self.present >> offset & 1 == 1);
-        let pages = offsets.zip(&self.pages);
+        let pages = offsets.zip(self.pages.iter().flatten());
         pages.fold(0, |mask, (offset, page)| mask | u64::from(page.is_used_again()) << offset)
     }
 }
@@ -69,7 +89,7 @@ fn grown_to<T: Clone + Default>(items: &mut Arc<[T]>, index: usize) -> &mut T {
     &mut Arc::make_mut(items)[index]
 }
 
-fn leaf_place(branches: &mut Arc<[Branch]>, index: usize) -> &mut Option<Arc<Leaf>> {
+fn leaf_place(branches: &mut Arc<[Branch]>, index: usize) -> &mut Option<Leaf> {
     grown_to(grown_to(branches, index / BRANCH_LEAVES), index % BRANCH_LEAVES)
 }
 
@@ -79,16 +99,32 @@ impl Table {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.bytes + (self.leaves * size_of::<usize>()) as u64
+        self.bytes + (self.leaves * size_of::<Leaf>()) as u64
     }
 
     fn leaf(&self, index: usize) -> Option<&Leaf> {
-        self.branches.get(index / BRANCH_LEAVES)?.get(index % BRANCH_LEAVES)?.as_deref()
+        self.branches.get(index / BRANCH_LEAVES)?.get(index % BRANCH_LEAVES)?.as_ref()
     }
 
     pub fn get(&self, number: u32) -> Option<&Kept> {
         let leaf = self.leaf((number / LEAF_PAGES) as usize)?;
-        leaf.pages.get(leaf.find(number).ok()?)
+        leaf.pages.get(leaf.find(number).ok()?)?.as_ref()
+    }
+
+    pub fn prefetch_first_leaf(&self, pages: usize) {
+        let bytes = |leaf: &Leaf| leaf.len().min(pages) * size_of::<Kept>();
+        self.leaf(0).inspect(|leaf| prefetch(leaf.pages.as_ptr(), bytes(leaf)));
+    }
+
+    /// Has the CPU fetch the next pages that are here, or those before.
+    pub fn prefetch_beyond(&self, number: u32, goes_forward: bool) {
+        let Some(leaf) = self.leaf((number / LEAF_PAGES) as usize) else { return };
+        let Ok(place) = leaf.find(number) else { return };
+        let near = match goes_forward {
+            true => place + 1..leaf.len().min(place + 1 + PREFETCHED_PAGES),
+            false => place.saturating_sub(PREFETCHED_PAGES)..place,
+        };
+        leaf.pages[near].iter().flatten().for_each(Kept::prefetch);
     }
 
     /// The blocks with pages that were used again, and the masks of those. A large table gives
@@ -105,22 +141,24 @@ impl Table {
     pub fn update(&mut self, number: u32, make: impl FnOnce(Option<&Kept>) -> Kept) {
         let index = (number / LEAF_PAGES) as usize;
         self.leaves = self.leaves.max(index + 1);
-        let leaf = Arc::make_mut(leaf_place(&mut self.branches, index).get_or_insert_with(|| {
-            self.bytes += LEAF_BYTES;
-            Arc::default()
-        }));
-        let place = leaf.find(number);
-        let page = make(place.ok().map(|place| &leaf.pages[place]));
+        let leaf = leaf_place(&mut self.branches, index).get_or_insert_default();
+        let (place, count) = (leaf.find(number), leaf.len());
+        let page = make(place.ok().and_then(|place| leaf.pages[place].as_ref()));
         self.bytes += page.bytes();
-        leaf.present |= 1 << (number % LEAF_PAGES);
-        match place {
-            Ok(place) => {
-                let old = std::mem::replace(&mut leaf.pages[place], page).bytes();
-                self.bytes -= old;
-                self.dropped_bytes += old;
-            }
-            Err(place) => leaf.pages.insert(place, page),
+        if place.is_err() && count == leaf.pages.len() {
+            self.bytes -= leaf.bytes();
+            leaf.fit_room_to(count + 1);
+            self.bytes += leaf.bytes();
         }
+        leaf.present |= 1 << (number % LEAF_PAGES);
+        let pages = Arc::make_mut(&mut leaf.pages);
+        let place = place.unwrap_or_else(|place| {
+            pages[place..=count].rotate_right(1);
+            place
+        });
+        let old = pages[place].replace(page).map_or(0, |old| old.bytes());
+        self.bytes -= old;
+        self.dropped_bytes += old;
     }
 
     /// Drops the pages from `count` on.
@@ -170,7 +208,11 @@ impl Table {
             }
             is_wanted || page.revision > filed
         };
-        step.for_each(|index| self.retain_in_leaf(index, &mut stays));
+        for index in step {
+            self.leaf(index + 1)
+                .inspect(|next| prefetch(next.pages.as_ptr(), size_of_val(&*next.pages)));
+            self.retain_in_leaf(index, &mut stays);
+        }
         self.complete_after = self.complete_after.max(newest);
         passed
     }
@@ -180,24 +222,34 @@ impl Table {
             return;
         }
         let place = leaf_place(&mut self.branches, index);
-        let Leaf { present, pages } = Arc::make_mut(place.as_mut().expect("it was just found"));
-        let (mut unvisited, before) = (*present, self.bytes);
-        pages.retain_mut(|page| {
+        let leaf = place.as_mut().expect("it was just found");
+        let (mut unvisited, before, mut count) = (leaf.present, self.bytes, 0);
+        let pages = Arc::make_mut(&mut leaf.pages);
+        for at in 0..unvisited.count_ones() as usize {
             let offset = unvisited.trailing_zeros();
             unvisited &= unvisited - 1;
+            let page = pages[at].as_mut().expect("it is present");
             self.bytes -= page.bytes();
-            let stays = stays(index as u32 * LEAF_PAGES + offset, page);
-            match stays {
-                true => self.bytes += page.bytes(),
-                false => *present &= !(1 << offset),
+            if stays(index as u32 * LEAF_PAGES + offset, page) {
+                self.bytes += page.bytes();
+                if count < at {
+                    pages.swap(count, at);
+                }
+                count += 1;
+            } else {
+                page.prefetch_count();
+                leaf.present &= !(1 << offset);
             }
-            stays
-        });
+        }
+        pages[count..].fill_with(|| None);
         self.dropped_bytes += before.saturating_sub(self.bytes);
-        if pages.is_empty() {
-            (*place, self.bytes) = (None, self.bytes - LEAF_BYTES);
-        } else if pages.capacity() > 3 * pages.len() {
-            pages.shrink_to_fit();
+        if count == 0 {
+            self.bytes -= leaf.bytes();
+            *place = None;
+        } else if pages.len() >= count + 2 * ROOM_STEP {
+            self.bytes -= leaf.bytes();
+            leaf.fit_room_to(count);
+            self.bytes += leaf.bytes();
         }
     }
 }

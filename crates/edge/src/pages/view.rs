@@ -10,13 +10,12 @@ use super::table::{Passed, Table};
 use super::{Backlog, Extent, Fault, FileId};
 use crate::packs::{Packs, Pin, checksum};
 use rustc_hash::FxHashMap;
-use std::hint::black_box;
 use std::sync::{Arc, Weak};
 use tidewater_engine::{Delta, PAGE_BYTES, Patch};
 use tidewater_replication::Disk;
 
-/// Auto-vacuum keeps root pages at the start of the file.
-const FIRST_PAGES: u32 = 12;
+/// Every request reads our header and SQLite's first page.
+const FIRST_PAGES: usize = 2;
 
 #[derive(Clone)]
 pub struct View {
@@ -52,17 +51,16 @@ impl View {
         Self { packs, file, head, table, fetched, snapshots }
     }
 
-    /// Touches the part of the table that leads to the first pages.
+    /// Has the CPU fetch the part of the table that leads to the first pages.
     pub fn warm_table(&self) {
-        (0..FIRST_PAGES).for_each(|it| _ = black_box(self.table.get(it).map(Kept::is_whole)));
+        self.table.prefetch_first_leaf(FIRST_PAGES);
     }
 
-    /// Touches all of SQLite's first page, and the start of our header and of the tables' roots.
+    /// Has the CPU fetch our header and SQLite's first page.
     pub fn warm_first_pages(&self) {
-        self.table.get(1).inspect(|page| page.touch());
-        for number in 0..FIRST_PAGES {
-            black_box(self.table.get(number).and_then(|page| page.runs().first().copied()));
-        }
+        (0..FIRST_PAGES as u32)
+            .filter_map(|number| self.table.get(number))
+            .for_each(Kept::prefetch);
     }
 
     pub fn memory_bytes(&self) -> u64 {

@@ -5,10 +5,14 @@
 //! is done when they are gone. It writes nothing that a checkpoint wouldn't, and so can harm no other
 //! database. Each [replica](replica) goes first, and then the shared log.
 //!
+//! Each loop takes its own replicas through that. The log is condemned once all loops' replicas are done,
+//! and the last loop to end stores the mark.
+//!
 //! Only its end is stored. A purge that a restart has cut short begins again.
 //!
 //! The log alone is also purged when the edge leaves a group of another region.
 
+mod board;
 mod replica;
 mod set_aside;
 
@@ -16,28 +20,32 @@ pub use replica::Progress;
 
 use crate::core::Core;
 use crate::env::JobKind;
+use board::Board;
 use std::{io, time::Duration};
 use tidewater_model::erasure::{Purge, Purged, Residue, Wave};
 use tidewater_model::updates::Since;
 use tidewater_model::{DbId, GroupId, SnapshotId};
-use tidewater_replication::Disk;
 use tidewater_replication::disk::damage;
+use tidewater_replication::{Disk, FIRST_LOOP};
 
 /// Holds the last batch that the disk was rid of. An older copy of the folder has an older one.
 const MARK_PATH: &str = "purged";
 
-#[derive(Default)]
+pub const REWRITING: &str = "is rewriting its files";
+
+/// A clone is another loop's.
+#[derive(Clone)]
 pub struct Purging {
     order: Option<Purge>,
     stage: Stage,
-    finished: SnapshotId,
+    board: Board,
     /// Such an edge can't be an older copy.
     started_empty: bool,
     /// As in [`Residue`].
     logged: Vec<GroupId>,
 }
 
-#[derive(Default, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 enum Stage {
     #[default]
     Replicas,
@@ -51,12 +59,13 @@ enum Stage {
 
 impl Purging {
     /// A mark that can't be read only costs another purge.
-    pub fn open(disk: &dyn Disk, started_empty: bool) -> io::Result<Self> {
+    pub fn open(disk: &dyn Disk, loops: usize, started_empty: bool) -> io::Result<Self> {
         let bytes = damage::read_remains(disk, MARK_PATH)?.map(|it| it.bytes).unwrap_or_default();
         let text = String::from_utf8_lossy(&bytes);
         let batch = text.split_once(' ').and_then(|(batch, _)| batch.parse().ok().map(SnapshotId));
         let finished = batch.filter(|batch| mark(*batch) == text).unwrap_or_default();
-        Ok(Self { finished, started_empty, ..Self::default() })
+        let (order, stage, logged) = Default::default();
+        Ok(Self { order, stage, board: Board::new(loops, finished), started_empty, logged })
     }
 }
 
@@ -74,7 +83,7 @@ impl Core {
                 return Purged::Done(Vec::new());
             }
             std::cmp::Ordering::Greater => return Purged::Underway("has a later batch".into()),
-            std::cmp::Ordering::Less if order.batch <= purging.finished => {
+            std::cmp::Ordering::Less if order.batch <= purging.board.finished() => {
                 purging.stage = Stage::Unended(None);
             }
             std::cmp::Ordering::Less => purging.stage = Stage::Replicas,
@@ -88,6 +97,9 @@ impl Core {
             purging.stage = Stage::Replicas;
         }
         purging.order = Some(order);
+        if purging.stage == Stage::Replicas {
+            purging.board.show(self.env.raft.loop_id(), |it| it.ended = None);
+        }
         let report = self.report_purge();
         // The operator may have deleted a folder since, or mended what failed.
         if let Stage::Unended(Some(_)) = &self.purging.stage {
@@ -99,7 +111,7 @@ impl Core {
     }
 
     fn report_purge(&self) -> Purged {
-        let rewriting = || "is rewriting its files".to_owned();
+        let rewriting = || REWRITING.to_owned();
         Purged::Underway(match &self.purging.stage {
             Stage::Done(kept) => return Purged::Done(kept.clone()),
             Stage::Replicas => {
@@ -116,8 +128,8 @@ impl Core {
     }
 
     pub(crate) fn residue(&self) -> Option<Since<3, Residue>> {
-        let Purging { finished, started_empty, ref logged, .. } = self.purging;
-        let purged_to = Some(finished).filter(|it| !started_empty || it.0 > 0);
+        let Purging { ref board, started_empty, ref logged, .. } = self.purging;
+        let purged_to = Some(board.finished()).filter(|it| !started_empty || it.0 > 0);
         Some(Since::always(Residue { purged_to, logged: logged.clone() }))
     }
 
@@ -135,10 +147,16 @@ impl Core {
         if self.env.raft.is_log_purged() {
             self.purging.logged.clear();
         }
+        let (me, board) = (self.env.raft.loop_id(), &self.purging.board);
+        board.show(me, |it| it.has_logged = !self.purging.logged.is_empty());
         let Some(order) = &self.purging.order else { return };
+        let key = Some((order.batch, order.wave));
         if matches!(self.purging.stage, Stage::Replicas | Stage::Log) {
             let tended = self.groups.values_mut().map(|it| it.tend_purge(&mut self.env, order));
-            let are_done = tended.filter(|is_done| !is_done).count() == 0;
+            let is_ready = tended.filter(|is_done| !is_done).count() == 0;
+            board.show(me, |it| (it.ready_for, it.ended) = (key.filter(|_| is_ready), None));
+            let are_done =
+                is_ready && (order.wave == Wave::Settle || board.all(|it| it.ready_for == key));
             self.purging.stage = match self.purging.stage {
                 // A replica that has only just come may have brought old entries into the new file.
                 _ if !are_done => Stage::Replicas,
@@ -150,7 +168,10 @@ impl Core {
                 _ if self.env.raft.is_log_purged() => Stage::Unended(None),
                 _ => Stage::Log,
             };
+        } else {
+            board.show(me, |it| it.ready_for = key);
         }
+        board.show(me, |it| it.awaits_log = self.purging.stage == Stage::Log);
         if self.purging.stage == Stage::Unended(None) {
             self.purging.stage = Stage::Ending;
             self.end_purge();
@@ -163,12 +184,19 @@ impl Core {
             (Vec::from_iter(self.groups.keys().copied()), (order.batch, order.wave));
         let written_off = self.groups.values().filter_map(|it| it.keeps_erased(&self.env, &order));
         let mut kept = Vec::from_iter(written_off);
-        let is_marked = order.batch <= self.purging.finished;
+        let (me, mut deal) = (self.env.raft.loop_id(), self.env.raft.deal());
+        let board = self.purging.board.clone();
+        // These jobs run one at a time, so one loop finds that it is the last.
         let end = move |disk: &dyn Disk| {
-            set_aside::remove_leftovers(disk, &groups)?;
-            kept.extend(set_aside::holding(disk, &order.databases)?);
-            if !is_marked {
+            set_aside::remove_leftovers(disk, |group| deal.loop_of(*group) == me, &groups)?;
+            if me == FIRST_LOOP {
+                kept.extend(set_aside::holding(disk, &order.databases)?);
+            }
+            board.show(me, |it| it.ended = Some(key));
+            if board.finished() < order.batch && board.all(|it| it.ended == Some(key)) {
                 disk.replace(MARK_PATH, mark(order.batch).as_bytes())?;
+                metrics::counter!("tidewater_purges_total").increment(1);
+                board.finish(order.batch);
             }
             io::Result::Ok(kept)
         };
@@ -176,10 +204,6 @@ impl Core {
             let ended =
                 ended.inspect_err(|error| tracing::warn!(%error, "a purge failed to finish"));
             let purging = &mut core.purging;
-            if ended.is_ok() && purging.finished < key.0 {
-                metrics::counter!("tidewater_purges_total").increment(1);
-                purging.finished = key.0;
-            }
             if purging.order.as_ref().is_some_and(|it| (it.batch, it.wave) == key)
                 && !matches!(purging.stage, Stage::Replicas | Stage::Log)
             {
@@ -198,15 +222,14 @@ impl Core {
                 raft.trimmed(id).checkpointed < last && last <= applied
             })
         };
-        if !self.purging.logged.is_empty() && does_log_wait() {
+        if self.purging.board.any(|it| it.has_logged) && does_log_wait() {
             return Some(URGENT_CHECKPOINTS);
         }
         let order = self.purging.order.as_ref()?;
-        let is_awaited = match self.purging.stage {
-            Stage::Replicas => self.groups.values().any(|it| it.purge_awaits_checkpoint(&self.env)),
-            Stage::Log => does_log_wait(),
-            _ => false,
-        };
+        // Whichever loop has condemned a segment, all that have entries in it must checkpoint.
+        let is_awaited = self.purging.stage == Stage::Replicas
+            && self.groups.values().any(|it| it.purge_awaits_checkpoint(&self.env))
+            || self.purging.board.any(|it| it.awaits_log) && does_log_wait();
         let paced = self.env.config.checkpoint_every / 3;
         is_awaited.then_some(if order.is_urgent { URGENT_CHECKPOINTS } else { paced })
     }

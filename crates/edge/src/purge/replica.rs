@@ -110,6 +110,11 @@ impl Group {
                     tracing::warn!(group = %group.replica.id, error, "a purge will be tried again");
                 }
                 group.replica.purge.failure = failure;
+                // A checkpoint that was under way may have put a new one among the condemned files.
+                let ledger = group.replica.saving.ledger().map(|ledger| ledger.name());
+                if ledger.is_some_and(|name| found.iter().flatten().any(|it| it.ends_with(&name))) {
+                    group.replica.saving.condemn_ledger();
+                }
                 group.replica.purge.stage = match found {
                     Ok(condemned) => Stage::Emptying { condemned, looked: env.now.steady },
                     Err(_) => Stage::Checkpointing,

@@ -5,10 +5,13 @@ use std::io;
 use tidewater_model::{DbId, GroupId};
 use tidewater_replication::Disk;
 
-/// Makes sure that the groups which the node has left, and the replicas that it has replaced, stay gone.
-pub fn remove_leftovers(disk: &dyn Disk, held: &[GroupId]) -> io::Result<()> {
-    let groups = checkpoint::groups(disk)?;
-    for group in &groups {
+/// Makes sure that the groups which a loop has left, and the replicas that it has replaced, stay gone.
+pub fn remove_leftovers(
+    disk: &dyn Disk,
+    is_the_loops: impl FnMut(&GroupId) -> bool,
+    held: &[GroupId],
+) -> io::Result<()> {
+    for group in &Vec::from_iter(checkpoint::groups(disk)?.into_iter().filter(is_the_loops)) {
         match held.contains(group) {
             true => disk.sync_folder(&format!("groups/{group}"))?,
             false => checkpoint::remove_files(disk, *group)?,

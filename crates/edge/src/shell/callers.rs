@@ -7,14 +7,23 @@ use std::time::{Duration, Instant};
 use tidewater_model::home::GroupReply;
 use tidewater_net::{LARGE_REPLY_BYTES, LEASE, Responder};
 use tidewater_reactor::Ticket;
+use tidewater_replication::LoopId;
 use tidewater_threads::workers::{self, Priority};
 
 /// The low bits of a [`CallId`] are its slot here. The rest count the calls, so no id comes twice.
 const SLOT_BITS: u32 = 24;
 
+/// Names a call of one loop's front door.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Door {
+    pub loop_id: LoopId,
+    pub ticket: Ticket,
+}
+
 pub enum Caller {
-    /// A client of the loop's own front door.
-    Front(Ticket),
+    /// A client of one of the node's front doors, which had not seen it leave by that time. The call's first
+    /// lease counts from then, however long it has been in the mail.
+    Front(Door, Instant),
     /// Another node, or another thread of this one.
     Net(Responder),
 }
@@ -22,8 +31,8 @@ pub enum Caller {
 pub struct Callers {
     waiting: Slab<(CallId, Caller)>,
     taken: u64,
-    /// The front door's calls whose clients have gone.
-    abandoned: FxHashSet<Ticket>,
+    /// The front doors' calls whose clients have gone. Those of other loops are forgotten at the next review.
+    abandoned: FxHashSet<Door>,
     /// The zero of the core's steady clock.
     started: Instant,
 }
@@ -42,14 +51,12 @@ impl Callers {
     }
 
     /// Names the caller's call, and says when its lease ends.
-    pub fn add(&mut self, caller: Caller, now: Duration) -> (CallId, Duration) {
-        if let Caller::Front(ticket) = caller
-            && !self.abandoned.is_empty()
-        {
-            // An earlier call with this ticket may have been abandoned just as it ended elsewhere.
-            self.abandoned.remove(&ticket);
-        }
-        let lease_ends = self.lease_ends(&caller, now).unwrap_or_default();
+    pub fn add(&mut self, caller: Caller) -> (CallId, Duration) {
+        let lease_ends = match &caller {
+            Caller::Front(_, seen) => Some(*seen + LEASE),
+            Caller::Net(responder) => responder.lease_ends(),
+        };
+        let lease_ends = lease_ends.map_or(Duration::ZERO, |ends| self.steady(ends));
         let slot = self.waiting.vacant_entry();
         assert!(slot.key() < 1 << SLOT_BITS, "the core bounds its calls");
         self.taken += 1;
@@ -58,48 +65,49 @@ impl Callers {
         (id, lease_ends)
     }
 
-    pub fn abandon(&mut self, ticket: Ticket) {
-        self.abandoned.insert(ticket);
+    fn steady(&self, time: Instant) -> Duration {
+        time.saturating_duration_since(self.started)
     }
 
-    /// Renews the leases of the callers who are still waiting, and tells the core of the others.
-    pub fn review(&mut self, core: &mut Core, now: Duration) {
+    /// It comes after the call, if that is this loop's.
+    pub fn abandon(&mut self, door: Door) {
+        self.abandoned.insert(door);
+    }
+
+    /// Renews the leases of the callers who are still waiting, and tells the core of the others. `looks` has, for
+    /// each front door, a time by which all that it had abandoned has been taken. So a door whose thread
+    /// stands still renews nothing.
+    pub fn review(&mut self, core: &mut Core, looks: &[Instant]) {
         let mut abandoned = FxHashSet::default();
         for (_, (id, caller)) in &self.waiting {
-            match (self.lease_ends(caller, now), caller) {
-                (Some(ends), _) => core.renew_lease(*id, ends),
-                (None, Caller::Front(ticket)) => {
-                    abandoned.insert(*ticket);
+            match caller {
+                Caller::Front(door, _) if self.abandoned.contains(door) => {
+                    abandoned.insert(*door);
                     core.caller_left(*id);
                 }
-                (None, Caller::Net(responder)) if responder.is_abandoned() => core.caller_left(*id),
-                (None, Caller::Net(_)) => {}
+                Caller::Front(door, _) => {
+                    core.renew_lease(*id, self.steady(looks[door.loop_id] + LEASE))
+                }
+                Caller::Net(responder) => match responder.lease_ends() {
+                    Some(ends) => core.renew_lease(*id, self.steady(ends)),
+                    None if responder.is_abandoned() => core.caller_left(*id),
+                    None => {}
+                },
             }
         }
         self.abandoned = abandoned;
     }
 
-    /// `None` once the caller no longer renews it.
-    fn lease_ends(&self, caller: &Caller, now: Duration) -> Option<Duration> {
-        match caller {
-            Caller::Front(ticket) if self.abandoned.contains(ticket) => None,
-            Caller::Front(_) => Some(now + LEASE),
-            Caller::Net(responder) => {
-                Some(responder.lease_ends()?.saturating_duration_since(self.started))
-            }
-        }
-    }
-
-    /// Sends the reply, or gives it back if it is for the front door.
-    pub fn reply(&mut self, core: &mut Core, id: CallId, reply: Reply) -> Option<(Ticket, Reply)> {
+    /// Sends the reply, or gives it back if it is for a front door.
+    pub fn reply(&mut self, core: &mut Core, id: CallId, reply: Reply) -> Option<(Door, Reply)> {
         let slot = (id.0 % (1 << SLOT_BITS)) as usize;
         let waiting = self.waiting.try_remove(slot).filter(|(waiting, _)| *waiting == id);
         match waiting.expect("a call has one reply").1 {
-            Caller::Front(ticket) => {
-                if !self.abandoned.is_empty() && self.abandoned.remove(&ticket) {
+            Caller::Front(door, _) => {
+                if !self.abandoned.is_empty() && self.abandoned.remove(&door) {
                     core.reply_unheard(&reply);
                 }
-                Some((ticket, reply))
+                Some((door, reply))
             }
             Caller::Net(responder) => {
                 if crate::callers::open_transaction(&reply).is_some() && responder.is_abandoned() {

@@ -16,7 +16,7 @@ const BUSY_CALLS: usize = 8;
 /// A loop that uses this share of a core is late through its own work, even with no queue.
 const FULL_LOAD: f32 = 0.85;
 
-/// It must stay on the loop's thread.
+/// It must stay on its thread.
 #[derive(Default)]
 pub struct Effort {
     window_began: Option<Reading>,

@@ -1,23 +1,25 @@
-//! What other threads may know of the core without waiting for a turn.
+//! What other threads may know of the cores without waiting for a turn.
 
-use crate::Core;
+use crate::{Core, Health};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_model::{Code, GroupId, Result};
 use tidewater_net::boot_clock;
+use tidewater_replication::FIRST_LOOP;
 
-/// The loop shows them several times a second, so older ones mean that it is stuck.
+/// Each loop shows them several times a second, so older ones mean that it is stuck.
 const STALE_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
-pub struct Facts(Arc<Mutex<Shown>>);
+pub struct Facts(Arc<[Mutex<Shown>]>);
 
 struct Shown {
     at: Instant,
-    fitness: Result<()>,
-    /// By the boot clock.
-    lease_ends: Duration,
+    health: Health,
+    /// By the boot clock: when the first of its groups' leases ends, and when the edge's own does.
+    lease_ends: Option<Duration>,
+    own_lease_ends: Duration,
     /// The groups whose logs were copied into place, and have not been vouched for.
     copied: Vec<GroupId>,
 }
@@ -25,40 +27,44 @@ struct Shown {
 impl Shown {
     fn of(core: &Core) -> Self {
         let raft = &core.env.raft;
-        let left = core.lease_left().unwrap_or_else(|| core.own_lease_left());
+        let ends = |left| core.env.lease_time().saturating_add(left);
         Self {
             at: Instant::now(),
-            fitness: core.check_fitness(),
-            lease_ends: core.env.lease_time().saturating_add(left),
+            health: core.health(),
+            lease_ends: core.lease_left().map(ends),
+            own_lease_ends: ends(core.own_lease_left()),
             copied: raft.groups().into_iter().filter(|group| raft.is_copied(*group)).collect(),
         }
     }
 }
 
 impl Facts {
-    pub fn of(core: &Core) -> Self {
-        Self(Arc::new(Mutex::new(Shown::of(core))))
+    pub fn of(cores: &[Core]) -> Self {
+        Self(cores.iter().map(|core| Mutex::new(Shown::of(core))).collect())
     }
 
     pub fn show(&self, core: &Core) {
-        let shown = Shown::of(core);
-        *self.0.lock() = shown;
+        let (id, shown) = (core.env.raft.loop_id(), Shown::of(core));
+        *self.0[id].lock() = shown;
+        if id == FIRST_LOOP {
+            metrics::gauge!("tidewater_lease_seconds").set(self.lease_left());
+        }
     }
 
     pub fn check_fitness(&self) -> Result<()> {
-        let shown = self.0.lock();
-        if shown.at.elapsed() >= STALE_AFTER {
+        if self.0.iter().any(|shown| shown.lock().at.elapsed() >= STALE_AFTER) {
             return Err(Code::Unavailable.error("this edge is stuck: check its CPU and its disk"));
         }
-        shown.fitness.clone()
+        self.0.iter().map(|it| it.lock().health).reduce(Health::join).map_or(Ok(()), Health::check)
     }
 
     pub fn lease_left(&self) -> Duration {
-        let ends = self.0.lock().lease_ends;
-        ends.saturating_sub(boot_clock())
+        let ends = self.0.iter().filter_map(|shown| shown.lock().lease_ends).min();
+        ends.unwrap_or_else(|| self.0[FIRST_LOOP].lock().own_lease_ends)
+            .saturating_sub(boot_clock())
     }
 
     pub fn copied(&self) -> Vec<GroupId> {
-        self.0.lock().copied.clone()
+        self.0.iter().flat_map(|shown| shown.lock().copied.clone()).collect()
     }
 }

@@ -1,23 +1,24 @@
-//! What other threads send to the loop.
+//! What other threads, and other loops, send to a loop.
 
-use crate::{Core, Finished};
+use super::callers::{Caller, Door};
+use crate::{Core, Finished, FinishedRead};
+use parking_lot::Mutex;
+use std::sync::Arc;
 use tidewater_model::home::GroupCall;
 use tidewater_model::{GroupId, NodeId};
-use tidewater_net::{Net, Responder};
-use tidewater_reactor::{Front, Mail};
+use tidewater_reactor::{Bell, Front};
+use tidewater_replication::Post;
 use tokio::sync::oneshot;
 
-/// The core bounds how many jobs and shipments it has out, and the network how many calls.
-pub type Inbox = Mail<Input>;
+/// The core bounds how many jobs, reads and shipments it has out.
+pub type Inbox = Tray<Input>;
 
 pub enum Input {
-    /// A large call, once a worker has decoded it.
-    Call(NodeId, Box<(GroupId, GroupCall)>, Responder),
+    Raft(Post),
+    Read(FinishedRead),
     Finished(Finished),
     Front(Box<dyn Front>),
     HandOver(oneshot::Sender<()>),
-    /// The runtime has ended, and with it all who could call.
-    End,
 }
 
 impl Input {
@@ -27,30 +28,55 @@ impl Input {
     }
 }
 
-struct EndsTheLoop(Inbox);
+#[expect(clippy::large_enum_variant, reason = "nearly all are calls, and a box would cost each")]
+pub enum Request {
+    /// With the node that has sent it.
+    Call(Caller, NodeId, (GroupId, GroupCall)),
+    /// The client has gone. Every loop is told, since a front door doesn't know which has the call.
+    Abandon(Door),
+}
 
-impl Drop for EndsTheLoop {
-    fn drop(&mut self) {
-        self.0.send(Input::End);
+/// A queue that is filled and emptied a batch at a time. It keeps each sender's order.
+pub struct Tray<T> {
+    items: Arc<Mutex<Vec<T>>>,
+    pub bell: Bell,
+}
+
+impl<T> Clone for Tray<T> {
+    fn clone(&self) -> Self {
+        Self { items: self.items.clone(), bell: self.bell.clone() }
     }
 }
 
-/// Tells the loop what the network notices of its peers. The loop ends when this is dropped.
-pub fn report_peers(net: Net, inbox: Inbox) -> impl Future<Output = ()> {
-    let (mut stopped, mut backlogged) = (net.stopped_peers(), net.backlogged_peers());
-    let to_loop = EndsTheLoop(inbox);
-    async move {
-        // It keeps both channels open, so the only error is that news was lost, which comes again.
-        let _net = net;
-        loop {
-            tokio::select! {
-                node = stopped.recv() => if let Ok(node) = node {
-                    to_loop.0.send(Input::for_core(move |core| core.peer_stopped(node)));
-                },
-                node = backlogged.recv() => if let Ok(node) = node {
-                    to_loop.0.send(Input::for_core(move |core| core.env.raft.peer_is_backlogged(node)));
-                },
-            }
+impl<T> Tray<T> {
+    pub fn new(bell: Bell) -> Self {
+        Self { items: Arc::default(), bell }
+    }
+
+    pub fn send(&self, item: T) {
+        self.items.lock().push(item);
+        self.bell.ring();
+    }
+
+    /// Empties `items`, and returns how many are waiting now.
+    pub fn send_all(&self, items: &mut Vec<T>) -> usize {
+        let mut waiting = self.items.lock();
+        match waiting.is_empty() {
+            true => std::mem::swap(&mut *waiting, items),
+            false => waiting.append(items),
         }
+        let count = waiting.len();
+        drop(waiting);
+        self.bell.ring();
+        count
+    }
+
+    pub fn len(&self) -> usize {
+        self.items.lock().len()
+    }
+
+    /// Takes all that was sent before this call. Answer the bell first.
+    pub fn take(&self, empty: &mut Vec<T>) {
+        std::mem::swap(&mut *self.items.lock(), empty);
     }
 }

@@ -67,17 +67,18 @@ fn write(folder: &Path, copied: &[GroupId]) -> io::Result<()> {
     must_last.then(|| File::open(folder)?.sync_all()).transpose().map(drop)
 }
 
-/// Tells a core that has just been opened which of its logs are copies.
-pub fn recall(folder: &Path, core: &mut Core) -> io::Result<()> {
-    let raft = &mut core.env.raft;
+/// Tells cores that have just been opened which of their logs are copies.
+pub fn recall(folder: &Path, cores: &mut [Core]) -> io::Result<()> {
     let groups = match read(folder)? {
         Copied::All => {
             tracing::warn!("this node's folder has been copied or put back since it last ran");
-            raft.groups()
+            cores.iter().flat_map(|core| core.env.raft.groups()).collect()
         }
         Copied::Only(groups) => groups,
     };
-    groups.into_iter().for_each(|group| raft.note_copied(group));
+    for core in cores {
+        groups.iter().for_each(|group| core.env.raft.note_copied(*group));
+    }
     Ok(())
 }
 

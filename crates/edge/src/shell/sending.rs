@@ -4,12 +4,12 @@ use super::{Inbox, Input};
 use crate::{Core, PeerMessage};
 use bytes::Bytes;
 use tidewater_model::NodeId;
-use tidewater_net::{Net, Service};
+use tidewater_net::{Lane, Net, Service};
 
-pub fn send_batch(net: &Net, core: &mut Core, to: NodeId, batch: &Bytes) {
+pub fn send_batch((net, lane): (&Net, Lane), core: &mut Core, to: NodeId, batch: &Bytes) {
     match core.env.raft.take_go_betweens(to) {
         Some(members) => net.send_and_follow(to, Service::Raft, batch, |_| members, || ()),
-        None => net.send(to, Service::Raft, batch),
+        None => net.send_in(lane, to, Service::Raft, batch),
     }
 }
 

@@ -1,297 +1,182 @@
-//! The loop: one thread that owns the core, and runs whatever has arrived to its end.
+//! A serving thread: it has some of the node's loops, and runs whatever has arrived for them to its end.
 //!
-//! Each turn reads all that has come, feeds it to the core as one burst, and sends what the core gives
-//! back. Nothing here waits, but for the sleep between turns.
+//! Each turn reads all that has come, gives each loop that needs it one burst, and sends what they give
+//! back. So loops on one thread share one sleep, one packet to each peer and each client, one sync and one
+//! call for reads of the device. Nothing here waits, but for the sleep between turns.
 
-use super::callers::{Caller, Callers};
+use super::crew::Crew;
 use super::effort::Effort;
+use super::inputs::Input;
 use super::jobs::Jobs;
+use super::mailroom::Mailroom;
+use super::meter::Meter;
+use super::one_loop::Loop;
 use super::reads::Reads;
-use super::{Facts, Inbox, Input, STALL, lakes, sending, shipping};
-use crate::{Core, Output};
+use super::shipping::Shipping;
+use super::{Facts, STALL};
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tidewater_model::home::{GroupCall, NodeStatus};
-use tidewater_model::{GroupId, NodeId, Timestamp};
-use tidewater_net::{Incoming, Links, Net, Service, boot_clock};
-use tidewater_reactor::{Front, FrontCall, HomeCall, Mailbox, Outcome, Owner, Poller};
-use tidewater_replication::{Now, RealDisk};
+use tidewater_model::Timestamp;
+use tidewater_net::{Lane, Net, boot_clock};
+use tidewater_reactor::{Mailbox, Owner, Poller};
+use tidewater_replication::{Now, Writing};
 use tidewater_threads::STACK_BYTES;
-use tidewater_threads::workers::{self, Priority};
-use tokio::sync::oneshot;
 
-const SERVICES: [Service; 5] =
-    [Service::Group, Service::Node, Service::Raft, Service::Edge, Service::Copy];
-/// How many inputs from other threads one turn takes.
-const TURN_INPUTS: usize = 1024;
-/// How often the loop looks for callers who have stopped waiting, and trades facts with the node.
-const REVIEW_EVERY: Duration = Duration::from_millis(50);
-/// A call of this size is decoded on a worker.
-const LARGE_CALL_BYTES: usize = 1 << 20;
-/// For the thread that writes the node's log lines to say why it stops.
-const LAST_WORDS_TIME: Duration = Duration::from_millis(200);
+/// A thread that has no loop sleeps for this long at a time.
+const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 
-pub struct Loop {
-    core: Core,
-    /// The zero of the core's steady clock.
-    started: Instant,
-    poller: Poller,
-    net: Net,
-    inbox: Inbox,
-    mailbox: Mailbox<Input>,
-    links: Links,
-    front: Option<Box<dyn Front>>,
-    reads: Reads,
-    jobs: Jobs,
-    callers: Callers,
-    facts: Facts,
-    effort: Effort,
-    next_review: Instant,
-    /// Who waits for this node to lead no group and owe no answer.
-    handed_over: Option<oneshot::Sender<()>>,
-    has_ended: bool,
-    /// These hold what one turn has taken in. They are empty between turns.
-    inputs: Vec<Input>,
-    incoming: Vec<Incoming>,
-    front_calls: Vec<FrontCall>,
+/// What a thread's loops use of it, and of the node.
+pub struct Outside {
+    /// The zero of the cores' steady clock.
+    pub started: Instant,
+    pub net: Net,
+    pub lane: Lane,
+    pub poller: Poller,
+    pub mailroom: Mailroom,
+    pub reads: Reads,
+    pub jobs: Jobs,
+    pub shipping: Shipping,
+    pub facts: Facts,
+    /// The log's next frame, until its thread is told of it.
+    pub writing: Option<Writing>,
 }
 
-impl Loop {
+/// The clocks of one turn. They are read after its calls, so that no commit time is before its request.
+pub struct Time {
+    pub now: Now,
+    pub boot_clock_ahead_by: Duration,
+}
+
+pub struct Server {
+    /// Its place among the node's serving threads.
+    place: usize,
+    crew: Arc<Crew>,
+    arrivals: Mailbox<Loop>,
+    /// In the order of their ids.
+    loops: Vec<Loop>,
+    outside: Outside,
+    effort: Effort,
+    meter: Meter,
+}
+
+impl Server {
     /// Starts its thread, which may spawn tasks on the caller's runtime.
-    pub fn start(
-        (core, started): (Core, Instant),
-        disk: Arc<RealDisk>,
-        poller: Poller,
-        net: Net,
-        facts: Facts,
-    ) -> io::Result<Inbox> {
-        let (inbox, mailbox) = poller.bell().mailbox();
-        let this = Self {
-            links: Links::new(&net, &poller, &SERVICES)?,
-            front: None,
-            reads: Reads::new(disk, &poller)?,
-            jobs: Jobs::start(inbox.clone())?,
-            callers: Callers::new(started),
-            effort: Effort::default(),
-            next_review: started,
-            handed_over: None,
-            has_ended: false,
-            inputs: Vec::new(),
-            incoming: Vec::new(),
-            front_calls: Vec::new(),
-            inbox: inbox.clone(),
-            core,
-            started,
-            poller,
-            net,
-            mailbox,
-            facts,
-        };
-        let runtime = tokio::runtime::Handle::current();
+    pub fn start(crew: Arc<Crew>, arrivals: Mailbox<Loop>, outside: Outside) -> io::Result<()> {
+        let (place, runtime) = (outside.lane.0.into(), tokio::runtime::Handle::current());
         let run = move || {
             let _entered = runtime.enter();
+            let (loops, effort, meter) = (Vec::new(), Effort::default(), Meter::default());
+            let this = Self { place, crew, arrivals, loops, outside, effort, meter };
             // A panic has broken an invariant, which stops the node before it spreads.
             let run = || tidewater_engine::with_full_depth(|| this.run());
             catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| std::process::abort());
         };
-        std::thread::Builder::new().name("loop".into()).stack_size(STACK_BYTES).spawn(run)?;
-        Ok(inbox)
+        let name = format!("loop-{place}");
+        std::thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(run).map(drop)
     }
 
     fn run(mut self) {
-        let (mut due, mut ended) = (Instant::now(), Instant::now());
-        while !self.has_ended {
+        let mut ended = Instant::now();
+        while let Some(threads) = self.crew.threads() {
+            self.send_loops_on(threads);
+            let due = self.loops.iter().map(Loop::due).fold(ended + LONGEST_SLEEP, Instant::min);
             self.wait(due.saturating_duration_since(ended));
+            self.welcome_loops();
             let woke = Instant::now();
             let late = woke.saturating_duration_since(due.max(ended));
-            self.take_in(woke);
-            let now = self.tick();
-            self.feed(now);
-            self.carry_out();
-            due = self.flush(now);
+            let calls = self.take_in(woke);
+            let now = self.run_bursts(threads);
+            self.flush(now);
             ended = Instant::now();
             if late + (ended - woke) > STALL {
                 metrics::counter!("tidewater_edge_stalls_total").increment(1);
                 tracing::debug!(?late, took = ?ended - woke, "the loop stalled");
             }
+            self.measure(woke..ended, calls);
+        }
+    }
+
+    fn send_loops_on(&mut self, threads: usize) {
+        for leaving in self.loops.extract_if(.., |it| it.id % threads != self.place) {
+            self.crew.send(leaving.id % threads, leaving);
         }
     }
 
     fn wait(&mut self, longest: Duration) {
-        for ready in self.poller.wait(longest).expect("the poller is valid") {
-            match ready.owner {
-                Owner::Front => self.front.iter_mut().for_each(|front| front.note(ready)),
-                Owner::Links => self.links.note(ready),
-                Owner::Disk => {}
+        let loops = std::cell::RefCell::new(&mut self.loops);
+        let has_any_rung = || loops.borrow().iter().any(Loop::has_rung);
+        let news = self.outside.poller.wait_for_bells(longest, has_any_rung);
+        for ready in news.expect("the poller is valid").filter(|it| it.owner != Owner::Disk) {
+            // A loop that has left gets its news anew from its next thread.
+            if let Some(its) = loops.borrow_mut().iter_mut().find(|it| it.id == ready.loop_id) {
+                its.ways.note(ready);
             }
         }
     }
 
-    fn take_in(&mut self, now: Instant) {
-        self.inputs.extend(std::iter::from_fn(|| self.mailbox.take()).take(TURN_INPUTS));
-        if self.inputs.len() == TURN_INPUTS {
-            self.poller.bell().ring();
-        }
-        self.links.receive(now, &mut self.incoming);
-        if let Some(front) = &mut self.front {
-            front.take_in(now, &mut self.front_calls);
+    fn welcome_loops(&mut self) {
+        while let Some(mut arrival) = self.arrivals.take() {
+            arrival.move_to(&self.outside.poller);
+            self.loops.insert(self.loops.partition_point(|it| it.id < arrival.id), arrival);
         }
     }
 
-    /// The clock is read after the turn's calls, so that no commit time is before its request.
-    fn tick(&mut self) -> Instant {
-        let now = Instant::now();
-        let steady = now - self.started;
-        if now >= self.next_review {
-            self.core.set_lakes(lakes(&self.net));
-            self.core.set_cluster_time(self.net.cluster_time());
+    /// Returns how many calls have come for its loops.
+    fn take_in(&mut self, woke: Instant) -> usize {
+        let Outside { lane, mailroom, reads, .. } = &mut self.outside;
+        self.loops.iter_mut().for_each(|it| it.ways.take_in(woke, *lane, mailroom));
+        // The loop that asked for one may have moved since.
+        while let Some(read) = reads.take() {
+            mailroom.send_back(read.group(), Input::Read(read));
         }
-        self.core.set_boot_clock_ahead_by(boot_clock().saturating_sub(steady));
-        self.core.tick(Now { steady, wall: Timestamp::now() });
-        now
+        mailroom.post();
+        self.loops.iter().for_each(|it| it.note_look(woke));
+        self.loops.iter_mut().map(|it| it.collect(woke, mailroom)).sum()
     }
 
-    fn feed(&mut self, now: Instant) {
-        self.drain(|it| &mut it.front_calls, Self::take_front_call);
-        for (ticket, outcome) in self.links.take_outcomes() {
-            self.front.as_mut().expect("it has made the call").answer(ticket, outcome);
-        }
-        // Leases are renewed once it is known who has gone, and before anything lets a write commit.
-        if now >= self.next_review {
-            self.next_review = now + REVIEW_EVERY;
-            self.callers.review(&mut self.core, now - self.started);
-            self.facts.show(&self.core);
-        }
-        self.drain(|it| &mut it.inputs, Self::take_input);
-        self.drain(|it| &mut it.incoming, Self::take_incoming);
-        while let Some(read) = self.reads.take() {
-            self.core.finish_read(read);
-        }
-        if self.effort.has_been_busy(now, self.callers.len()) {
-            self.core.note_busy();
-        }
-    }
-
-    /// Empties one of the turn's lists, and keeps its memory.
-    fn drain<T>(&mut self, list: impl Fn(&mut Self) -> &mut Vec<T>, take: impl Fn(&mut Self, T)) {
-        let mut items = std::mem::take(list(self));
-        items.drain(..).for_each(|item| take(self, item));
-        *list(self) = items;
-    }
-
-    fn take_input(&mut self, input: Input) {
-        match input {
-            Input::Call(from, call, responder) => self.call(Caller::Net(responder), from, *call),
-            Input::Finished(finished) => self.core.finish(finished),
-            Input::Front(front) => {
-                self.front = Some(front);
-                // It may have rung before it was here.
-                self.poller.bell().ring();
-            }
-            Input::HandOver(done) => {
-                self.core.abdicate();
-                self.handed_over = Some(done);
-            }
-            Input::End => self.has_ended = true,
-        }
-    }
-
-    fn take_incoming(&mut self, message: Incoming) {
-        let (from, core) = (message.from, &mut self.core);
-        match message.service {
-            Service::Group if message.body.len() >= LARGE_CALL_BYTES => {
-                let inbox = self.inbox.clone();
-                workers::spawn(Priority::Client, move || match message.decode() {
-                    Some(call) => inbox.send(Input::Call(from, Box::new(call), message.responder)),
-                    None => message.responder.refuse(),
-                });
-            }
-            Service::Group => match message.decode() {
-                Some(call) => self.call(Caller::Net(message.responder), from, call),
-                None => message.responder.refuse(),
-            },
-            Service::Node => {
-                let Some(call) = message.decode() else { return };
-                let status = core.node_call(call);
-                if status.granted_lease.is_some() {
-                    self.facts.show(core);
-                }
-                message.reply(&tidewater_model::Result::<NodeStatus>::Ok(status));
-            }
-            Service::Raft => message.bytes().into_iter().for_each(|it| core.raft_message(from, it)),
-            _ => message.decode().into_iter().for_each(|it| core.peer_message(from, it)),
-        }
-    }
-
-    fn take_front_call(&mut self, call: FrontCall) {
-        match call {
-            FrontCall::Call(HomeCall { ticket, leader, group, call })
-                if leader == self.net.me() =>
-            {
-                self.call(Caller::Front(ticket), leader, (group, call));
-            }
-            FrontCall::Call(mut call) => {
-                if let GroupCall::Sql { witness, .. } = &mut call.call {
-                    *witness = self.core.env.raft.witness(call.group);
-                }
-                self.links.forward(&call, self.started + self.core.env.now.steady);
-            }
-            FrontCall::Abandon(ticket) => {
-                if !self.links.abandon(ticket) {
-                    self.callers.abandon(ticket);
-                }
+    fn run_bursts(&mut self, threads: usize) -> Instant {
+        let (outside, instant) = (&mut self.outside, Instant::now());
+        let steady = instant - outside.started;
+        let boot_clock_ahead_by = boot_clock().saturating_sub(steady);
+        let time = Time { now: Now { steady, wall: Timestamp::now() }, boot_clock_ahead_by };
+        for its in &mut self.loops {
+            its.run_burst(&time, outside);
+            // Nobody else waits for a lone thread, so all its loops can get into one frame.
+            if threads > 1 {
+                outside.pass_on();
             }
         }
+        outside.pass_on();
+        instant
     }
 
-    fn call(&mut self, caller: Caller, from: NodeId, (group, call): (GroupId, GroupCall)) {
-        let (id, lease_ends) = self.callers.add(caller, self.core.env.now.steady);
-        self.core.start_lease(id, lease_ends);
-        self.core.queue_call(id, from, group, call);
+    /// The links go first, so that followers start early.
+    fn flush(&mut self, now: Instant) {
+        self.loops.iter_mut().for_each(|it| it.ways.flush_links(now));
+        self.outside.reads.submit();
+        self.loops.iter_mut().for_each(|it| it.ways.flush_front(now));
+        self.outside.shipping.flush(&self.outside.net);
     }
 
-    fn carry_out(&mut self) {
-        for output in self.core.take_outputs() {
-            match output {
-                Output::Reply(id, reply) => {
-                    if let Some((ticket, reply)) = self.callers.reply(&mut self.core, id, reply) {
-                        let front = self.front.as_mut().expect("it has made the call");
-                        front.answer(ticket, Outcome::Answered(reply));
-                    }
-                }
-                Output::Raft(to, batch) => {
-                    sending::send_batch(&self.net, &mut self.core, to, &batch);
-                }
-                Output::Peer(to, message) => {
-                    sending::send_message(&self.net, &self.inbox, &mut self.core, to, &message);
-                }
-                Output::Ship(id, to, shipment) => {
-                    shipping::start(self.net.clone(), self.inbox.clone(), id, to, shipment);
-                }
-                Output::Read(read) => self.reads.push(read),
-                Output::Job(job) => self.jobs.run(job),
-                Output::Stop(error) => {
-                    tracing::error!(%error, "this node can't use its files, so it stops: its peers carry on");
-                    std::thread::sleep(LAST_WORDS_TIME);
-                    std::process::exit(1);
-                }
-            }
+    fn measure(&mut self, turn: std::ops::Range<Instant>, calls: usize) {
+        let unanswered = self.loops.iter().map(|it| it.callers.len()).sum();
+        if self.effort.has_been_busy(turn.end, unanswered)
+            && let Some(first) = self.loops.first_mut()
+        {
+            first.core.note_busy();
+        }
+        let has_queue = self.loops.iter().any(|it| !it.core.queue.is_empty());
+        if let Some(reading) = self.meter.note_turn(turn.clone(), calls, has_queue) {
+            self.crew.note(self.place, reading, turn.end - self.outside.started);
         }
     }
+}
 
-    /// The links go first, so that followers start early. Returns when the next turn is due at the latest.
-    fn flush(&mut self, now: Instant) -> Instant {
-        let links = self.links.flush(now);
-        self.reads.submit();
-        let front = self.front.as_mut().and_then(|front| front.flush(now));
-        let is_done = |_: &mut _| self.callers.is_empty() && !self.core.is_leading();
-        if let Some(done) = self.handed_over.take_if(is_done) {
-            let _ = done.send(());
-        }
-        let review = Some(self.next_review).filter(|_| !self.callers.is_empty());
-        let core = self.started + self.core.deadline();
-        [front, review].into_iter().flatten().fold(core.min(links), Instant::min)
+impl Outside {
+    fn pass_on(&mut self) {
+        self.writing.take().into_iter().for_each(|writing| self.jobs.write_log(writing));
+        self.mailroom.post();
     }
 }

@@ -268,7 +268,8 @@ impl Fleet {
         (config.raft.segment_bytes, config.raft.retain_bytes) = (32 << 10, 32 << 10);
         (self.tweak)(&mut config);
         let lease = config.lease.map(|length| lease::Renewal::whole(node, length, BTreeSet::new()));
-        let mut core = Core::open(config, Arc::new(self.disks[&node].clone()), self.now())?;
+        let mut core =
+            Core::open(config, Arc::new(self.disks[&node].clone()), self.now())?.remove(0);
         core.take_renewal(self.steady, lease.unwrap_or_default());
         self.cores.insert(node, core);
         Ok(())
@@ -370,7 +371,7 @@ impl Fleet {
             _ if !self.is_up(from) => {}
             Output::Reply(id, reply) => assert!(self.replies.insert(id, reply).is_none()),
             Output::Raft(to, message) if reaches(self, to) => {
-                self.core(to).raft_message(from, message)
+                self.core(to).deal().sort(from, &message, |post| self.core(to).raft_post(post))
             }
             Output::Peer(to, message) if reaches(self, to) => {
                 if message.kind() == "copy" {
@@ -410,12 +411,20 @@ impl Fleet {
             {
                 self.stalled.push((from, Output::Job(job)))
             }
-            Output::Job(_) | Output::Read(_) if self.disks[&from].oldest_call().is_some() => {
+            Output::Log(_) | Output::Job(_) | Output::Read(_)
+                if self.disks[&from].oldest_call().is_some() =>
+            {
                 self.stalled.push((from, output))
             }
             Output::Read(read) if self.holds_reads => self.held_reads.push((from, read)),
             Output::Read(read) => self.core(from).finish_read(read.run()),
             Output::Job(job) => self.core(from).finish(job.run()),
+            Output::Log(writing) => match writing.run() {
+                Ok(written) => {
+                    written.next.into_iter().for_each(|it| self.perform(from, Output::Log(it)))
+                }
+                Err(error) => self.perform(from, Output::Stop(error)),
+            },
             // The process ends, and the kernel keeps what it has in memory.
             Output::Stop(_) => _ = self.cores.remove(&from),
         }
@@ -456,6 +465,14 @@ impl Fleet {
     pub fn send(&mut self, group: GroupId, call: GroupCall) -> CallId {
         let leader = self.leader(group);
         self.send_to(leader, group, call)
+    }
+
+    /// As [`Fleet::send`], but through the leader's queue.
+    pub fn queue(&mut self, group: GroupId, call: GroupCall) -> CallId {
+        self.calls += 1;
+        let (id, leader) = (CallId(self.calls), self.leader(group));
+        self.core(leader).queue_call(id, leader, group, call);
+        id
     }
 
     pub fn send_sql(&mut self, group: GroupId, db: DbId, request: SqlRequest) -> CallId {

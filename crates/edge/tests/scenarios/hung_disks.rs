@@ -13,7 +13,7 @@ fn warm() -> (Fleet, NodeId) {
 
 fn unready(fleet: &mut Fleet) -> Vec<NodeId> {
     let mut members = route(A).members;
-    members.retain(|node| fleet.is_up(*node) && fleet.core(*node).check_fitness().is_err());
+    members.retain(|node| fleet.is_up(*node) && fleet.core(*node).health().check().is_err());
     members
 }
 

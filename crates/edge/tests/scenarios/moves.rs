@@ -580,7 +580,31 @@ fn a_database_whose_single_writes_outrun_its_link_moves_without_a_long_seal() {
     fleet.fill(A, DB, 30);
     fleet.lake.down = true;
     fleet.narrow_link = Some(Duration::from_secs(7));
-    let silence = longest_silence_in_a_move(&mut fleet, 5.0);
+    let (moving, began) = (fleet.send(A, move_to(B, DB)), fleet.now().steady);
+    let rewrite = || request("UPDATE t SET body = randomblob(500)");
+    let (mut write, mut written, mut longest_read) = (fleet.send_sql(A, DB, rewrite()), 0, 0.0);
+    let (mut written_at, mut silence) = (began, Duration::ZERO);
+    while !fleet.is_answered(moving) {
+        assert!(fleet.now().steady < began + Duration::from_secs(900), "it never moves");
+        // A read is refused after 10 s of the seal.
+        let asked = fleet.now().steady;
+        while code(&fleet.run(A, DB, request("SELECT count(*) FROM t"))).is_some() {}
+        longest_read = (fleet.now().steady - asked).as_secs_f64().max(longest_read);
+        fleet.wait(5.0);
+        silence = silence.max(fleet.now().steady - written_at);
+        if fleet.is_answered(write) {
+            let reply = fleet.reply(write);
+            assert!(code(&reply).is_none_or(|it| it == Code::Unavailable), "{reply:?}");
+            if reply.is_ok() {
+                (written, written_at) = (written + 1, fleet.now().steady);
+            }
+            write = fleet.send_sql(A, DB, rewrite());
+        }
+    }
+    result(fleet.reply(moving)).unwrap();
+    assert!(longest_read < 30.0 && written > 0, "it took no read for {longest_read} s");
+    fleet.lake.down = false;
+    fleet.check_lake(B, DB);
     crate::open_bug::fails_with("it took no write", || {
         assert!(silence < Duration::from_secs(30), "it took no write for {silence:?}");
     });

@@ -65,6 +65,16 @@ impl Kept<'_, '_> {
         tree::insert(self, tag(name), second_after(expires), place)
     }
 
+    /// Reads the page that the next value goes to. That is the last thing that a write needs, so if it
+    /// isn't at hand, this saves the whole write. It asks even if the call has stopped at another page.
+    pub fn ask_for_tail(self) -> Result<(), Stop> {
+        let (tail, mut page) = (self.roots().tail, [0; PAGE_BYTES]);
+        match self.is_empty() {
+            true => Ok(()),
+            false => Ok(self.0.draft.borrow_mut().read(File::Kept, tail, &mut page)?),
+        }
+    }
+
     /// Some may have just expired.
     pub fn names(self) -> Result<Vec<(Name, Timestamp)>, Stop> {
         let mut places = if self.is_empty() { Vec::new() } else { tree::all(self)? };

@@ -1,21 +1,23 @@
 //! Refuses searches of a full-text index that is [in doubt](index_doubts), until it is rebuilt or
-//! vouched for.
+//! vouched for. Likewise for one that has [stale entries](stale_entries).
 
 use super::{Failure, Runner};
 use crate::connection::Statement;
-use crate::syntax;
+use crate::{stale_entries, syntax};
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;
 use std::collections::BTreeSet;
 use tidewater_model::sql::{self, Rows};
 use tidewater_schema::index_doubts;
 use tidewater_schema::sql::{Tokens, quote};
 
-/// What a statement does with the FTS4 indexes.
+/// What a statement does with indexes that may be in doubt.
 #[derive(Default)]
 pub struct IndexUse {
     searches: Vec<String>,
     /// The command `'trust'` is ours alone, so SQLite never runs it.
     pub(super) trusts: Option<String>,
+    /// One that it searches, and that may have stale entries.
+    pub(super) suspect: Option<String>,
 }
 
 impl Runner<'_, '_> {
@@ -34,10 +36,16 @@ impl Runner<'_, '_> {
         IndexUse {
             searches: searched.into_iter().filter(is_index).collect(),
             trusts: inserts.then(|| trusted(sql)).flatten().filter(is_index),
+            suspect: None,
         }
     }
 
     pub(super) fn refuse_doubted_search(&self, statement: &Statement) -> Result<(), Failure> {
+        if let Some(index) = &statement.index_use.suspect
+            && self.host.draft.borrow().header.has_stale_entries
+        {
+            return Err(syntax::error("SQLITE_CORRUPT", stale_entries::refusal(index)).into());
+        }
         for name in &statement.index_use.searches {
             if self.connection.handle.prepare_cached(&index_doubts::finding(name))?.exists([])? {
                 let message = format!(
@@ -49,6 +57,16 @@ impl Runner<'_, '_> {
                 return Err(syntax::error("SQLITE_CORRUPT", message).into());
             }
         }
+        Ok(())
+    }
+
+    pub(super) fn trust_suspect_indexes(&mut self) -> Result<(), Failure> {
+        if !self.is_autocommit() {
+            let message = format!("send PRAGMA {} outside a transaction", stale_entries::TRUST);
+            return Err(syntax::error(crate::codes::OTHER, message).into());
+        }
+        self.admit_write(syntax::Kind::Pragma)?;
+        stale_entries::trust(&mut self.host.draft.borrow_mut().header);
         Ok(())
     }
 

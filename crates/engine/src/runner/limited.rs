@@ -14,7 +14,7 @@ impl Runner<'_, '_> {
     ) -> Result<T, Failure> {
         let meter = &self.host.meter;
         meter.start_statement();
-        let ran = Work::statement(self.host.db, sql).run(|| {
+        let ran = Work::Statement(self.host.db, sql).run(|| {
             crashes::plant_in(sql);
             work(self)
         });

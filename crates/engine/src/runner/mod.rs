@@ -9,15 +9,18 @@ mod copies;
 mod doubts;
 mod failed;
 mod limited;
+mod planning;
 mod prepare;
 mod references;
 mod writes;
 
-use crate::connection::{Connection, Statement, Statements};
+use crate::connection::{Connection, Statement, TextHash};
+use crate::engine::Shared;
 use crate::host::Host;
 use crate::meter::{BYTES_TO_A_STEP, STATEMENT_STEPS, Stop, too_big};
 use crate::pragmas::{self, Handling};
 use crate::sqlite::{LastError, Row};
+use crate::statistics::Planning;
 use crate::syntax::{self, Kind};
 use crate::unreported::Sequences;
 use crate::{App, PutOff, Writes, arguments, codes, large, remnants};
@@ -29,6 +32,7 @@ use std::sync::Arc;
 use tidewater_model::schema::creates_sync_table;
 use tidewater_model::sql::{self, Description, Rows, Session, SqlError};
 use tidewater_model::{Code, Error, Value, ValueRef, Version, limits};
+use tidewater_sqlite::estimates::planning_by;
 
 /// A statement's rows get as much room at once as they have needed before, up to this.
 const USUAL_REPLY_BYTES: usize = 14 << 10;
@@ -95,6 +99,8 @@ pub struct Progress {
     /// An error has rolled it back, and its client has yet to end it.
     has_failed: bool,
     watching_savepoints: bool,
+    /// It has had an `ANALYZE`, which is carried out once it has committed.
+    analyzes: bool,
     /// As they were before its first write.
     sequences: Option<Sequences>,
     rebuilds: references::Rebuilds,
@@ -107,6 +113,7 @@ impl Progress {
 }
 
 pub struct Runner<'a, 'h> {
+    pub shared: &'a Shared,
     pub host: &'a Host<'h>,
     pub connection: &'a mut Connection,
     pub rules: Rules,
@@ -116,6 +123,8 @@ pub struct Runner<'a, 'h> {
     pub has_logged: bool,
     /// Once the first of the request's transactions has ended, whether that committed any write.
     pub first_wrote: Option<bool>,
+    /// For the running statement, if the database has statistics.
+    pub planning: Option<Planning>,
 }
 
 impl Runner<'_, '_> {
@@ -144,15 +153,14 @@ impl Runner<'_, '_> {
     /// Leaves a statement prepared for a later request.
     pub fn prepare_ahead(&mut self, sql: &str) {
         if let Ok((statement, None)) = self.limited(sql, |runner| runner.prepare(sql)) {
-            self.connection.statements.take(sql);
-            self.connection.statements.put(sql.into(), statement);
+            self.connection.statements.put(TextHash::of(sql), sql, statement.into());
         }
     }
 
     pub fn execute(&mut self, call: &sql::Statement) -> Result<Rows, Failure> {
         // Even a locked app gets the tables in which sync keeps its marks.
         let mends = self.rules.mends;
-        self.rules.mends |= creates_sync_table(&call.sql);
+        self.rules.mends |= call.sql.starts_with('C') && creates_sync_table(&call.sql);
         let result = self.keeping_transaction_whole(call);
         self.rules.mends = mends;
         if self.is_autocommit() {
@@ -176,10 +184,11 @@ impl Runner<'_, '_> {
         if self.host.overflow.get().is_some() && self.is_autocommit() {
             return Err(Stop::from(large::ended()).into());
         }
-        let (key, mut statement) = match self.connection.statements.take(&call.sql) {
-            Some((key, statement)) => (Some(key), statement),
+        let hash = TextHash::of(&call.sql);
+        let mut statement = match self.take_prepared(hash, &call.sql)? {
+            Some(statement) => statement,
             None => match self.prepare(&call.sql) {
-                Ok((statement, None)) => (Statements::key(&call.sql, &statement), statement),
+                Ok((statement, None)) => self.with_basis(hash, statement),
                 Ok((statement, Some(pragma))) => return self.pragma(statement, pragma, call),
                 Err(Failure::Statement(error)) if codes::is_plain(&error.code) => {
                     let alter = self.parsing(&call.sql, || AlterColumn::parse(&call.sql))?;
@@ -196,8 +205,8 @@ impl Runner<'_, '_> {
         let reloads = self.connection.reloads;
         let result = self.run(&mut statement, call);
         // One that has rolled back a change of schema still has that schema's columns.
-        if let Some(key) = key.filter(|_| reloads == self.connection.reloads) {
-            self.connection.statements.put(key, statement);
+        if reloads == self.connection.reloads {
+            self.connection.statements.put(hash, &call.sql, statement);
         }
         result
     }
@@ -255,6 +264,7 @@ impl Runner<'_, '_> {
                 }
                 (key.settings, self.session.pragmas) = (settings, settings.to_session());
             }
+            Handling::TrustIndexes => self.trust_suspect_indexes()?,
             Handling::DeferForeignKeys(on) => {
                 *tainted = true;
                 handle.pragma_update(None, "defer_foreign_keys", on)?;
@@ -281,6 +291,9 @@ impl Runner<'_, '_> {
         self.refuse_doubted_search(statement)?;
         if let Some(index) = &statement.index_use.trusts {
             return self.trust_index(index);
+        }
+        if statement.kind == Kind::Analyze {
+            self.progress.analyzes |= self.may_analyze()?;
         }
         let wrapped = self.before(statement)?;
         let captured = self.host.capture.borrow().bytes();
@@ -317,11 +330,27 @@ impl Runner<'_, '_> {
         let mut values = Vec::with_capacity(if wanted { statement.usual_reply_bytes } else { 0 });
         // A load stops at its first error, so it has no use for undoing one statement.
         let journals = statement.writes && !self.connection.key.settings.loading;
-        let ran = host.guard.watching(statement.kind, || {
-            let on_row = |row: Row<'_>| !wanted || keep(host, row, &mut values, room);
-            let run = || statement.prepared.run(arguments, on_row, || handle.last_error());
-            if journals { tidewater_sqlite::journaling(handle, run) } else { run() }
-        });
+        let watched = || {
+            host.guard.watching(statement.kind, || {
+                let on_row = |row: Row<'_>| {
+                    !wanted || host.meter.is_void() || keep(host, row.values(), &mut values, room)
+                };
+                let may_run_ahead = statement.may_run_ahead && host.meter.is_inline();
+                let failed = || {
+                    if host.meter.has_stopped() { handle.last_code() } else { handle.last_error() }
+                };
+                let run = || statement.prepared.run(arguments, on_row, failed);
+                match journals {
+                    true => tidewater_sqlite::journaling(handle, run),
+                    false => host.ahead.during(may_run_ahead, run),
+                }
+            })
+        };
+        // SQLite may plan it again, for its arguments.
+        let ran = planning_by(self.planning.as_ref().map(|it| it as _), watched);
+        if host.meter.is_void() {
+            host.meter.stop(Stop::OverBudget);
+        }
         let failure = ran.err().map(|error| self.explain(error));
         if failure.is_none() && values.len() <= USUAL_REPLY_BYTES {
             statement.usual_reply_bytes = statement.usual_reply_bytes.max(values.len());
@@ -357,6 +386,8 @@ impl Runner<'_, '_> {
                 message = tidewater_schema::sql::as_for_its_writer(&message).into()
             }
             ffi::SQLITE_TOOBIG => message = too_big(&message),
+            // A stand-in lacked a row. A schema that was dropped for that is noticed all the same.
+            ffi::SQLITE_CORRUPT if self.host.meter.is_void() => {}
             // After these, SQLite may have dropped the schema that it had loaded.
             ffi::SQLITE_CORRUPT | ffi::SQLITE_SCHEMA => self.connection.tainted = true,
             ffi::SQLITE_NOMEM => {
@@ -366,6 +397,10 @@ impl Runner<'_, '_> {
                 self.connection.tainted = true;
             }
             _ => {}
+        }
+        // The reason for the stop replaces it. That is as a rule a missing page, so it must be quick.
+        if self.host.meter.has_stopped() {
+            return SqlError { code: String::new(), message };
         }
         if message.contains(tidewater_schema::HIDDEN)
             && let Some(lens) = &self.host.capture.borrow().lens

@@ -8,7 +8,7 @@ use crate::sqlite::Prepared;
 use crate::syntax::{self, Kind};
 use tidewater_model::{Code, limits};
 use tidewater_schema::sql::Tokens;
-use tidewater_sqlite::text;
+use tidewater_sqlite::{estimates::planning_by, text};
 
 /// Steps that parsing and planning are worth, for each byte of text.
 const STEPS_TO_A_BYTE: u64 = 4;
@@ -50,9 +50,11 @@ impl Runner<'_, '_> {
 
         let guard = &self.host.guard;
         _ = (guard.take_pragma(), guard.take_remnants_read(), guard.take_searched());
-        guard.take_marks_changed();
-        let prepared = guard.watching(kind, || Prepared::new(&self.connection.handle, &sql));
+        _ = (guard.take_marks_changed(), guard.take_suspect_uses());
+        let prepare = || guard.watching(kind, || Prepared::new(&self.connection.handle, &sql));
+        let prepared = planning_by(self.planning.as_ref().map(|it| it as _), prepare);
         let (is_reported, searched) = (guard.take_remnants_read(), guard.take_searched());
+        let suspect = guard.take_suspect_uses().searched().filter(|_| !is_exact);
         let pragma = guard.take_pragma().filter(|_| kind == Kind::Pragma);
         let prepared = prepared.map_err(|()| self.explain(self.connection.handle.last_error()));
         self.host.meter.carry_on(0)?;
@@ -72,7 +74,9 @@ impl Runner<'_, '_> {
         }
         let (kind, writes) = match (kind, pragma) {
             (_, Some(Handling::Store)) => (Kind::Ddl, true),
-            (_, Some(handling)) => (kind, handling == Handling::Write),
+            (_, Some(handling)) => {
+                (kind, matches!(handling, Handling::Write | Handling::TrustIndexes))
+            }
             (Kind::Explain | Kind::Begin { .. }, _) => (kind, false),
             _ => (kind, !prepared.is_read_only()),
         };
@@ -83,10 +87,11 @@ impl Runner<'_, '_> {
         let reads_remnants = matches!(kind, Kind::Rows | Kind::Ddl)
             && !remnants.is_empty()
             && self.parsing(&sql, || remnants.are_open_to(&sql, writes, is_reported))?;
-        let index_use = match self.shape().may_have_lost_words && kind != Kind::Explain {
+        let mut index_use = match self.shape().may_have_lost_words && kind != Kind::Explain {
             true => self.index_use(&sql, inserts, searched),
             false => IndexUse::default(),
         };
+        index_use.suspect = suspect.filter(|_| kind != Kind::Explain);
         // A retyped column is stored with no type, but clients decode by the one that they declared.
         let columns = prepared.columns(|table, name| {
             let column =
@@ -96,6 +101,9 @@ impl Runner<'_, '_> {
         let parameters = prepared.parameters();
         let bytes = prepared.bytes() + sql.len() + NAME_BYTES * (columns.len() + parameters.len());
         let statement = Statement {
+            text: Box::default(),
+            basis: None,
+            may_run_ahead: kind == Kind::Rows && !writes && !prepared.uses_virtual_tables(),
             prepared,
             kind,
             writes,

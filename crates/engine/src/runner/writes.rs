@@ -156,6 +156,7 @@ impl Runner<'_, '_> {
             self.note_copy(sql, rows.affected)?;
             self.note_alembics_copy(sql)?;
         }
+        let analyzes = self.progress.analyzes && result.is_ok();
         if self.is_autocommit() {
             self.refuse_unfinished_rebuilds()?;
             self.end_transaction()?;
@@ -176,6 +177,9 @@ impl Runner<'_, '_> {
         }
         if self.is_autocommit() {
             self.settle_children()?;
+            if analyzes {
+                self.analyze_unless_rolled_back(sql)?;
+            }
         }
         Ok(result?)
     }
@@ -307,6 +311,7 @@ impl Runner<'_, '_> {
         // They may be from the past, where nothing is repaired.
         if self.connection.key.settings.loading && draft.is_written() {
             draft.header.has_no_orphans = false;
+            draft.header.searches_checked_at = Default::default();
             draft.header.is_examined &=
                 !self.shape().may_have_lost_words && !self.rules.may_have_heirs;
         }

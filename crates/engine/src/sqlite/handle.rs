@@ -96,13 +96,17 @@ impl Handle {
     /// Drops every cached page. Returns false if it can't, because a transaction is open.
     #[must_use]
     pub fn forget_pages(&self) -> bool {
+        // SAFETY: the connection is open.
+        let state = unsafe { ffi::sqlite3_txn_state(self.raw(), ptr::null()) };
+        if !self.is_autocommit() || state != ffi::SQLITE_TXN_NONE {
+            return false;
+        }
+        tidewater_sqlite::sharing::free_pages(self);
         // SAFETY: the connection is open, and this control takes no argument.
         unsafe {
             let reset = ffi::SQLITE_FCNTL_RESET_CACHE;
-            self.is_autocommit()
-                && ffi::sqlite3_txn_state(self.raw(), ptr::null()) == ffi::SQLITE_TXN_NONE
-                && ffi::sqlite3_file_control(self.raw(), ptr::null(), reset, ptr::null_mut())
-                    == ffi::SQLITE_OK
+            ffi::sqlite3_file_control(self.raw(), ptr::null(), reset, ptr::null_mut())
+                == ffi::SQLITE_OK
         }
     }
 
@@ -115,6 +119,13 @@ impl Handle {
             ffi::sqlite3_db_status(self.raw(), which, &raw mut schema, &raw mut most, 0);
         }
         BARE_BYTES + schema as usize
+    }
+
+    /// For a caller that will show no message.
+    pub fn last_code(&self) -> LastError {
+        // SAFETY: the connection is open.
+        let code = unsafe { ffi::sqlite3_extended_errcode(self.raw()) };
+        LastError { code, message: String::new(), has_place: false }
     }
 
     pub fn last_error(&self) -> LastError {

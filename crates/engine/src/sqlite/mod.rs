@@ -11,6 +11,7 @@ mod handle;
 mod heap;
 pub mod last_words;
 mod pacing;
+mod prefetch;
 mod prepared;
 mod row_hook;
 mod savepoints;
@@ -18,6 +19,7 @@ mod vfs;
 
 pub use handle::{Handle, LastError};
 pub use heap::{bound_statement_memory, heap_bytes, is_on_a_node};
+pub use prefetch::prefetch;
 pub use prepared::{Prepared, Row};
 pub use row_hook::RowChange;
 pub use savepoints::WATCH_SAVEPOINTS;

@@ -1,13 +1,15 @@
 //! A prepared statement that owns its place in a cache, and binds and returns values exactly.
 
-use super::Handle;
-use super::row_hook::borrow_value;
+use super::{Handle, prefetch};
 use rusqlite::ffi::{self, sqlite3_stmt};
 use std::ffi::{CStr, c_char, c_int};
-use std::ops::Range;
 use std::ptr::{self, NonNull};
 use tidewater_model::ValueRef;
 use tidewater_model::sql::{Columns, ResultColumn};
+use tidewater_sqlite::values;
+
+/// A long program has much that most runs leave out.
+const PREFETCHED_BYTES: usize = 2560;
 
 /// It must stay with its [`Handle`], and be dropped first.
 pub struct Prepared(NonNull<sqlite3_stmt>);
@@ -29,6 +31,18 @@ impl Prepared {
         };
         let with_tail = |statement| (Self(statement), &sql[tail.addr() - sql.as_ptr().addr()..]);
         (code == ffi::SQLITE_OK).then(|| NonNull::new(statement).map(with_tail)).ok_or(())
+    }
+
+    /// Has the CPU fetch what [`Prepared::prefetch_program`] reads.
+    pub fn prefetch(&self) {
+        prefetch(self.0.as_ptr(), values::STATEMENT_BYTES);
+    }
+
+    pub fn prefetch_program(&self) {
+        // SAFETY: the statement is live.
+        for (start, bytes) in unsafe { values::memory_of(self.0) } {
+            prefetch(start, bytes.min(PREFETCHED_BYTES));
+        }
     }
 
     pub fn is_read_only(&self) -> bool {
@@ -90,8 +104,7 @@ impl Prepared {
         unsafe {
             let bound = (1..).zip(args.clone()).all(|(n, value)| bind(statement, n, value));
             while bound && ffi::sqlite3_step(statement) == ffi::SQLITE_ROW {
-                let columns = 0..ffi::sqlite3_data_count(statement);
-                if !row(Row { statement: self, columns }) {
+                if !row(Row(self)) {
                     break;
                 }
             }
@@ -107,19 +120,13 @@ impl Prepared {
 }
 
 /// The values of the row that a statement has just stepped to.
-pub struct Row<'a> {
-    statement: &'a Prepared,
-    columns: Range<c_int>,
-}
+pub struct Row<'a>(&'a Prepared);
 
-impl<'a> Iterator for Row<'a> {
-    type Item = ValueRef<'a>;
-
-    #[inline(always)]
-    fn next(&mut self) -> Option<ValueRef<'a>> {
-        let (statement, column) = (self.statement.0.as_ptr(), self.columns.next()?);
-        // SAFETY: the statement is at a row with this column, and can't step while it is borrowed.
-        Some(unsafe { borrow_value(ffi::sqlite3_column_value(statement, column)) })
+impl<'a> Row<'a> {
+    #[inline]
+    pub fn values(self) -> impl Iterator<Item = ValueRef<'a>> {
+        // SAFETY: the statement is at a row, and can't step while it is borrowed.
+        unsafe { values::of_row(self.0.0) }.map(tidewater_schema::from_sqlite)
     }
 }
 

@@ -3,9 +3,11 @@
 use super::with_host;
 use rusqlite::ffi::{self, sqlite3, sqlite3_value};
 use std::ffi::{CStr, c_char, c_int, c_void};
-use std::{ptr, slice};
+use std::ptr::{self, NonNull};
 use tidewater_model::ValueRef;
 use tidewater_model::changes::Op;
+use tidewater_schema::from_sqlite;
+use tidewater_sqlite::values;
 
 pub struct RowChange<'a> {
     db: *mut sqlite3,
@@ -61,27 +63,7 @@ impl RowChange<'_> {
         // SAFETY: a `RowChange` exists only during the hook, and SQLite keeps the value until then.
         unsafe {
             let found = get(self.db, column as c_int, &mut value) == ffi::SQLITE_OK;
-            (found && !value.is_null()).then(|| borrow_value(value))
-        }
-    }
-}
-
-/// # Safety
-/// `value` must stay valid and unchanged for `'a`.
-#[inline(always)]
-pub(super) unsafe fn borrow_value<'a>(value: *mut sqlite3_value) -> ValueRef<'a> {
-    // SAFETY: as the caller promises. The length is asked for after the bytes, as SQLite requires.
-    unsafe {
-        let bytes = |start: *const u8| match start.is_null() {
-            true => &[],
-            false => slice::from_raw_parts(start, ffi::sqlite3_value_bytes(value) as usize),
-        };
-        match ffi::sqlite3_value_type(value) {
-            ffi::SQLITE_INTEGER => ValueRef::Integer(ffi::sqlite3_value_int64(value)),
-            ffi::SQLITE_FLOAT => ValueRef::Real(ffi::sqlite3_value_double(value)),
-            ffi::SQLITE_TEXT => ValueRef::Text(bytes(ffi::sqlite3_value_text(value))),
-            ffi::SQLITE_BLOB => ValueRef::Blob(bytes(ffi::sqlite3_value_blob(value).cast())),
-            _ => ValueRef::Null,
+            NonNull::new(value).filter(|_| found).map(|it| from_sqlite(values::borrow(it)))
         }
     }
 }

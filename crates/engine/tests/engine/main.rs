@@ -1,5 +1,6 @@
 //! The engine against stock SQLite: results, pages rebuilt from deltas, and rows rebuilt from changes.
 
+mod ahead;
 mod apps;
 mod cases;
 mod depth;
@@ -15,6 +16,7 @@ mod requests;
 mod schema_model;
 mod sharing;
 mod shortcuts;
+mod statistics;
 mod support;
 mod swallowed;
 mod text;

@@ -31,10 +31,12 @@ impl Home {
         let [(contents, layout), (long_contents, long_layout)] =
             [&short, &long].map(|it| self.contents_after(it));
         assert_eq!(contents, long_contents);
-        // The long way copies a table that loses columns to other b-trees.
+        // The long way copies a table that loses columns to other b-trees, and stops at no version.
         let app = self.app.as_ref().unwrap();
         let from = self.log.last().unwrap().version;
-        if !Route::new(app, from, to).unwrap().drops_columns() {
+        if Route::stops(app, from, to) == [to]
+            && !Route::new(app, from, to).unwrap().drops_columns()
+        {
             assert_eq!(layout, long_layout);
         }
         Some(short)
@@ -226,6 +228,63 @@ fn any_number_of_backfills_and_retirements_take_one_shortcut() {
         assert!(commit.is_some());
         home.apply(commit);
         assert_eq!(home.value("SELECT sum(a) FROM u"), 31.into());
+    }
+}
+
+#[test]
+fn a_database_that_slept_gets_the_schema_of_one_that_took_each_backfill_as_it_came() {
+    let mut awake = workspace(2, "");
+    let mut asleep = Home::new(&awake.engine, awake.app.clone());
+    asleep.sql("INSERT INTO u VALUES (7)").unwrap();
+    for n in 0..6 {
+        let sql = format!(
+            "UPDATE u SET a = a + 1; CREATE INDEX i{n} ON t(n, id); CREATE TABLE t{n}(a UNIQUE)"
+        );
+        upgrade(&mut awake, &sql).unwrap();
+    }
+    asleep.app.clone_from(&awake.app);
+    let commit = asleep.checked_shortcut(Version(7));
+    assert_eq!(commit.as_ref().unwrap().changes.iter().count(), 1);
+    asleep.apply(commit);
+    assert_eq!(asleep.value("SELECT a FROM u"), 13.into());
+    assert_eq!(asleep.pages.0[0][..FINGERPRINT_END], awake.pages.0[0][..FINGERPRINT_END]);
+}
+
+#[test]
+fn a_database_has_no_stake_in_a_release_only_if_that_changes_and_tests_none_of_its_rows() {
+    for (sql, is_spared) in [
+        ("UPDATE other_0 SET due = 1", true),
+        ("DELETE FROM other_0; ALTER TABLE other_1 ADD n NOT NULL DEFAULT 4", true),
+        ("CREATE UNIQUE INDEX one ON other_0(title)", true),
+        ("ALTER TABLE u ADD b; CREATE INDEX i ON t(id, n)", true),
+        ("CREATE TABLE x(a); UPDATE x SET a = 1", true),
+        ("UPDATE u SET a = 1 WHERE 0", false),
+        ("UPDATE other_0 SET due = (SELECT max(a) FROM u)", false),
+        ("ALTER TABLE u ADD n DEFAULT 4", false),
+        ("CREATE UNIQUE INDEX one ON u(a)", false),
+        ("ALTER TABLE u ALTER a TO a CHECK (a > 0)", false),
+        ("INSERT INTO other_0 SELECT count(*), 'none', 1 FROM other_1", false),
+        ("UPDATE sqlite_sequence SET seq = 9", false),
+        ("DELETE FROM words", false),
+        ("CREATE VIRTUAL TABLE more USING fts5(body)", false),
+        (
+            "CREATE VIEW v AS SELECT 1 a; CREATE TRIGGER w INSTEAD OF UPDATE ON v
+             BEGIN INSERT INTO audit VALUES (1); END; UPDATE v SET a = 2",
+            false,
+        ),
+    ] {
+        let mut home = workspace(2, "INSERT INTO words VALUES ('pump')");
+        for sql in [sql, "UPDATE other_1 SET due = 2"] {
+            release(home.app.as_mut().unwrap(), sql);
+        }
+        let (engine, stakes) = (home.engine.clone(), home.app.as_ref().unwrap().stakes(Version(1)));
+        let found = stakes.is_some_and(|it| engine.has_no_row_in(home.context(Budget::Full), &it));
+        assert_eq!(found, is_spared, "{sql}");
+        if is_spared {
+            let upgraded = engine.upgrade(home.context(Budget::Full), Version(3));
+            let Upgraded::Done { commit: Some(commit), failure: None } = upgraded else { panic!() };
+            assert_eq!(commit.changes.iter().count(), 0, "{sql}");
+        }
     }
 }
 

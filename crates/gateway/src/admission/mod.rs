@@ -1,16 +1,19 @@
 //! Bounds the work that a node has taken on. Whatever is refused here has not run.
 //!
-//! The limits are for requests that wait: for an election, a lock or a far region. A node that is
-//! only short of CPU refuses nothing, because a refusal costs it nearly as much as an answer. It
-//! reads its connections more slowly, and holds back the requests of a database that floods it.
+//! The limits are for requests that wait: for an election, a lock or a far region. A node that is short
+//! of CPU leaves it to the homes to choose what runs, and refuses only what they [would](counts).
 
-mod holding;
+mod counts;
 
-use parking_lot::Mutex;
+pub use counts::Fate;
+
+use counts::Counts;
 use std::borrow::Cow;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
+use tidewater_model::home::overloaded;
 pub use tidewater_model::memory::NO_DATABASE;
 use tidewater_model::memory::{Claim, MEMORY};
 use tidewater_model::sql::{Command, SqlRequest};
@@ -23,10 +26,10 @@ const MOST_REQUESTS: usize = REQUESTS + 4096;
 const FEW_REQUESTS: u32 = 16;
 /// So that one database that is stuck or flooded can't take every place.
 const REQUESTS_PER_DATABASE: u32 = 4096;
+/// Past any of those, so many more places are kept for open transactions, which the others may be waiting for.
+const RESERVED: u32 = 1024;
 /// Databases are counted by the hash of their name, in this many lists that have a lock each.
 const COUNTER_LISTS: usize = 1024;
-/// How many databases can be held to their places at once.
-const CROWDED_DATABASES: usize = 1024;
 /// Management calls and queries have places of their own, so that operators get through.
 const CALLS: usize = 2048;
 
@@ -39,39 +42,13 @@ const BYTES_A_STATEMENT: usize = 768;
 /// A request with fewer statements is covered well enough by what its body counts.
 const MANY_STATEMENTS: usize = 100;
 
-/// For each database that has any, how many of its requests are here.
-#[derive(Default)]
-struct Counts(Mutex<Vec<(u64, u32)>>);
-
-impl Counts {
-    /// Returns how many were here before.
-    fn add(&self, database: u64) -> u32 {
-        let mut counts = self.0.lock();
-        let Some((_, count)) = counts.iter_mut().find(|(it, _)| *it == database) else {
-            counts.push((database, 1));
-            return 0;
-        };
-        std::mem::replace(count, *count + 1)
-    }
-
-    fn remove(&self, database: u64) {
-        self.0.lock().retain_mut(|(it, count)| {
-            *count -= u32::from(*it == database);
-            *count > 0
-        });
-    }
-}
-
 pub struct Admission {
     /// The SQL requests that this node has taken from clients and not yet answered.
     in_flight: AtomicUsize,
     by_database: Box<[Counts]>,
     hasher: RandomState,
     calls: Semaphore,
-    /// The places of the databases that have had many requests in flight, by their names' hashes.
-    crowded: quick_cache::sync::Cache<u64, Arc<Semaphore>>,
-    held: AtomicUsize,
-    held_total: metrics::Counter,
+    shed_total: metrics::Counter,
 }
 
 impl Admission {
@@ -81,9 +58,7 @@ impl Admission {
             by_database: (0..COUNTER_LISTS).map(|_| Counts::default()).collect(),
             hasher: RandomState::new(),
             calls: Semaphore::new(CALLS),
-            crowded: quick_cache::sync::Cache::new(CROWDED_DATABASES),
-            held: AtomicUsize::new(0),
-            held_total: metrics::counter!("tidewater_requests_held_total"),
+            shed_total: metrics::counter!("tidewater_requests_shed_total"),
         })
     }
 }
@@ -93,14 +68,32 @@ pub struct Admitted {
     admission: Arc<Admission>,
     /// The hash of its name.
     database: u64,
-    /// How many of the database's requests were here when this one came.
-    ahead: u32,
+    is_surplus: bool,
+    /// The limit that it is past, if it has one of the reserved places.
+    excess: Option<&'static str>,
+    pub fate: Fate,
+}
+
+impl Admitted {
+    /// Refuses a request that is past a limit, or that its overloaded home would have no time for, unless it
+    /// is of an open transaction.
+    pub fn check(&self, is_for_home: bool, is_in_transaction: impl FnOnce() -> bool) -> Result<()> {
+        let is_surplus = self.is_surplus && is_for_home;
+        if !is_surplus && self.excess.is_none() || is_in_transaction() {
+            return Ok(());
+        }
+        if let Some(cause) = self.excess.filter(|_| !is_surplus) {
+            return Err(busy(cause));
+        }
+        self.admission.shed_total.increment(1);
+        Err(overloaded())
+    }
 }
 
 impl Drop for Admitted {
     fn drop(&mut self) {
         self.admission.in_flight.fetch_sub(1, Relaxed);
-        self.admission.counts_with(self.database).remove(self.database);
+        self.admission.counts_with(self.database).remove(self.database, self.fate, Instant::now);
     }
 }
 
@@ -137,19 +130,28 @@ impl Held<'_> {
 }
 
 impl Admission {
+    /// For a request that is of no transaction, and that no window covers.
     pub fn admit(self: &Arc<Self>, database: &str) -> Result<Admitted> {
+        self.reserve(database).and_then(|it| it.check(false, || false).map(|()| it))
+    }
+
+    /// The request may go on only once it has passed [`Admitted::check`].
+    pub fn reserve(self: &Arc<Self>, database: &str) -> Result<Admitted> {
         MEMORY.admit(database).inspect_err(count_shed)?;
         let database = self.hasher.hash_one(database);
-        let ahead = self.counts_with(database).add(database);
-        let admitted = Admitted { admission: self.clone(), database, ahead };
+        let (ahead, is_surplus) = self.counts_with(database).add(database, Instant::now);
+        let in_flight = self.in_flight.fetch_add(1, Relaxed);
         let most = if ahead < FEW_REQUESTS { MOST_REQUESTS } else { REQUESTS };
-        if self.in_flight.fetch_add(1, Relaxed) >= most {
-            return Err(busy("this node is overloaded"));
-        }
-        if ahead >= REQUESTS_PER_DATABASE {
-            return Err(busy("too many requests are waiting for this database"));
-        }
-        Ok(admitted)
+        let excess_beyond = |more: u32| {
+            if in_flight >= most + more as usize {
+                return Some("this node is overloaded");
+            }
+            let is_flooded = ahead >= REQUESTS_PER_DATABASE + more;
+            is_flooded.then_some("too many requests are waiting for this database")
+        };
+        let (admission, excess, fate) = (self.clone(), excess_beyond(0), Fate::Other);
+        let admitted = Admitted { admission, database, is_surplus, excess, fate };
+        excess_beyond(RESERVED).map_or(Ok(admitted), |cause| Err(busy(cause)))
     }
 
     fn counts_with(&self, database: u64) -> &Counts {
@@ -207,6 +209,7 @@ mod tests {
         let admitted: Vec<_> = (0..REQUESTS).map_while(|_| admission.admit("hot").ok()).collect();
         assert_eq!(admitted.len(), REQUESTS_PER_DATABASE as usize);
         assert!(["a", "b", "c", "d"].iter().any(|other| admission.admit(other).is_ok()));
+        assert!(admission.reserve("hot").unwrap().check(true, || true).is_ok());
         drop(admitted);
         assert!(admission.admit("hot").is_ok());
         assert_eq!(admission.in_flight.load(Relaxed), 0);

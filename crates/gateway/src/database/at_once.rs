@@ -14,7 +14,7 @@ use tidewater_auth::Recalled;
 use tidewater_catalog::{Aim, Tried, TriedReply};
 use tidewater_model::home::{GroupCall, GroupReply};
 use tidewater_model::sql::SqlRequest;
-use tidewater_model::{DbId, Result};
+use tidewater_model::{DbId, Error, Result};
 
 /// Reading a larger request would hold up the loop's others.
 const LIGHT_BYTES: usize = 64 << 10;
@@ -73,7 +73,6 @@ impl Databases {
         let Call { target, rights, forward, .. } = &prepared.call;
         let is_plain = target.moment.is_none()
             && !prepared.exchange.has_withheld_commands()
-            && !prepared.admitted.may_be_held(&request)
             && !has_many_statements(&request);
         if is_plain {
             rights.stamp(target, &mut request);
@@ -104,6 +103,12 @@ impl Trying {
         self.note_time(databases);
         let answer = check_count(Answer::from(self.aim.routed(reply)), self.request.commands.len());
         self.prepared.finish(databases, answer)
+    }
+
+    /// For a try that its home has refused for good. No earlier one can have left a doubt.
+    pub fn fail(self: Box<Self>, databases: &Databases, error: Error) -> Result<Reply> {
+        self.note_time(databases);
+        self.prepared.finish(databases, Err(error))
     }
 
     /// For a try that has brought no reply yet. `reply` gives its outcome, or is `None` if it was never sent.

@@ -1,8 +1,6 @@
-//! Sends a request to its database's home once admission lets it go, and notes how long that took.
+//! Sends a request to its database's home, and notes how long that took.
 
 use super::Databases;
-use crate::admission::Admitted;
-use std::pin::pin;
 use std::time::Instant;
 use tidewater_catalog::{Forward, Routed, Tried};
 use tidewater_model::home::GroupCall;
@@ -35,7 +33,6 @@ impl Databases {
 
     pub(super) async fn send_home(
         &self,
-        admitted: &Admitted,
         name: &str,
         expect: Option<DbId>,
         request: SqlRequest,
@@ -43,12 +40,9 @@ impl Databases {
         tried: Option<Box<Tried>>,
     ) -> Result<Routed> {
         let start = tried.as_ref().map_or_else(Instant::now, |tried| tried.began);
-        let may_wait = admitted.may_be_held(&request);
         let call = GroupCall::Sql { db: DbId(0), request, witness: None };
         let mut timed = Timed { databases: self, name: Some(name), call, start };
-        let pass = if may_wait { admitted.wait().await? } else { Default::default() };
-        let calling = self.router.call_name(name, expect, &mut timed.call, forward, tried);
-        let routed = pass.cover(pin!(calling)).await;
+        let routed = self.router.call_name(name, expect, &mut timed.call, forward, tried).await;
         if routed
             .as_ref()
             .is_err_and(|error| matches!(error.code, Code::NotFound | Code::Forbidden))

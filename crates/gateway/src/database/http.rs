@@ -8,7 +8,7 @@ use super::root::{self, Root};
 use super::statements::Statements;
 use super::target::{Resource, SyncPath, Target, no_such_path};
 use super::{Answer, Databases, Reply, Rights, forward};
-use crate::admission::{Admitted, Held};
+use crate::admission::{Admitted, Fate, Held};
 use crate::body::RequestBody;
 use crate::encoding::HEAVY_BYTES;
 use crate::headers::{Headers, KeptHead};
@@ -17,8 +17,9 @@ use bytes::Bytes;
 use tidewater_auth::Grant;
 use tidewater_catalog::{Forward, Tried};
 use tidewater_direct::Mode;
-use tidewater_hrana::http::{Endpoint, Exchange, parse, unread};
+use tidewater_hrana::http::{Endpoint, Exchange, is_in_transaction, parse, unread};
 use tidewater_hrana::{Probe, TextGuard, is_python, refuse_stray};
+use tidewater_model::home::is_overloaded;
 use tidewater_model::memory::Claim;
 use tidewater_model::sql::{Output, SqlError, SqlRequest};
 use tidewater_model::{Code, Error, Result};
@@ -64,7 +65,7 @@ pub(super) struct Read {
 /// What turns a database's answer into the reply. It holds the request's place and memory until then.
 pub(super) struct Prepared {
     pub call: Call,
-    pub admitted: Admitted,
+    admitted: Admitted,
     pub exchange: Exchange,
     guard: Option<TextGuard>,
     probe: Option<Probe>,
@@ -150,7 +151,9 @@ impl Call {
     }
 
     pub fn read(&self, databases: &Databases, body: &mut Whole<'_>) -> Result<Read> {
-        let admitted = databases.admission.admit(&self.target.name)?;
+        let admitted = databases.admission.reserve(&self.target.name)?;
+        admitted
+            .check(self.target.moment.is_none(), || self.may_be_in_transaction(databases, body))?;
         let mut held = databases.admission.hold(&*self.target.name);
         held.grow(body.bytes())?;
         let parsed = match body {
@@ -160,10 +163,17 @@ impl Call {
         Read::new(admitted, held, parsed)
     }
 
+    fn may_be_in_transaction(&self, databases: &Databases, body: &Whole<'_>) -> bool {
+        let Whole::Json(json) = body else { return false };
+        self.target.mark.is_some() || is_in_transaction(json, &databases.batons, || self.binding())
+    }
+
     async fn read_arriving(&self, databases: &Databases, body: &mut RequestBody) -> Result<Read> {
-        let admitted = databases.admission.admit(&self.target.name)?;
+        let admitted = databases.admission.reserve(&self.target.name)?;
         let mut held = databases.admission.hold(&*self.target.name);
         let json = body.read(&mut held).await?;
+        let is_in_transaction = || self.may_be_in_transaction(databases, &Whole::Json(&json));
+        admitted.check(self.target.moment.is_none(), is_in_transaction)?;
         if json.len() < HEAVY_BYTES {
             return Read::new(admitted, held, self.parse(databases, &json)?);
         }
@@ -183,7 +193,7 @@ impl Call {
         body: &Whole<'_>,
         error: Error,
     ) -> Result<Reply> {
-        let Whole::Json(json) = body else { return Err(error) };
+        let (Whole::Json(json), false) = (body, is_overloaded(&error)) else { return Err(error) };
         let (batons, binding) = (&databases.batons, self.binding());
         let exchange = unread(self.endpoint, json, self.is_version_3, batons, &binding);
         self.refuse(databases, exchange, error)
@@ -349,10 +359,10 @@ impl Prepared {
     ) -> Result<Answer> {
         let recall = request.idempotency_key.as_ref().and_then(|key| self.exchange.recall(key));
         request.idempotency_key.take_if(|_| recall.is_some());
-        let (admitted, Call { target, rights, forward, .. }) = (&self.admitted, &self.call);
-        let answer = databases.run(admitted, target, rights, *forward, request, tried).await;
+        let Call { target, rights, forward, .. } = &self.call;
+        let answer = databases.run(target, rights, *forward, request, tried).await;
         let Some(recall) = recall else { return answer };
-        match Box::pin(databases.run(admitted, target, rights, *forward, recall, None)).await {
+        match Box::pin(databases.run(target, rights, *forward, recall, None)).await {
             Ok(first) => {
                 self.exchange.note_recalled();
                 Ok(first)
@@ -363,6 +373,11 @@ impl Prepared {
     }
 
     pub fn finish(mut self, databases: &Databases, answer: Result<Answer>) -> Result<Reply> {
+        self.admitted.fate = match &answer {
+            Ok(_) => Fate::Answered,
+            Err(error) if is_overloaded(error) => Fate::Shed,
+            Err(_) => Fate::Other,
+        };
         let Answer { mut reply, db, ran_on } = match answer {
             Ok(answer) => answer,
             Err(error) => {

@@ -23,7 +23,7 @@ pub use reply::{Content, Reply, statement_rows};
 pub use statements::{SharedStatement, Statements};
 pub use target::is_of_sync;
 
-use crate::admission::{Admission, Admitted, claim_for_statements};
+use crate::admission::{Admission, claim_for_statements};
 use crate::audit::{Audit, Entry};
 use crate::body::RequestBody;
 use crate::headers::Headers;
@@ -204,7 +204,6 @@ impl Databases {
 
     async fn run(
         &self,
-        admitted: &Admitted,
         target: &Target<'_>,
         rights: &Rights,
         forward: Forward,
@@ -212,10 +211,10 @@ impl Databases {
         tried: Option<Box<Tried>>,
     ) -> Result<Answer> {
         let second_try = rollback::on_empty_transaction(&request);
-        match (self.send(admitted, target, rights, forward, request, tried).await, second_try) {
+        match (self.send(target, rights, forward, request, tried).await, second_try) {
             (Err(error), Some(request)) if error.code == Code::Conflict => {
                 let mut answer =
-                    Box::pin(self.send(admitted, target, rights, forward, request, None)).await?;
+                    Box::pin(self.send(target, rights, forward, request, None)).await?;
                 drop(answer.reply.results.remove(0));
                 Ok(answer)
             }
@@ -245,7 +244,6 @@ impl Databases {
 
     async fn send(
         &self,
-        admitted: &Admitted,
         target: &Target<'_>,
         rights: &Rights,
         forward: Forward,
@@ -262,7 +260,7 @@ impl Databases {
             self.past_seconds.record(start.elapsed());
             Answer { reply: reply?, db: None, ran_on: None }
         } else {
-            self.send_home(admitted, &target.name, rights.db, request, forward, tried).await?.into()
+            self.send_home(&target.name, rights.db, request, forward, tried).await?.into()
         };
         check_count(answer, commands)
     }

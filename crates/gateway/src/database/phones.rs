@@ -32,9 +32,9 @@ impl Route {
         let mut rights =
             Rights::of(&databases.authority.verify(token.as_deref())?.for_sync().0, target)?;
         rights.db = db.or(rights.db);
-        let admitted = databases.admission.admit(&target.name)?;
+        let _admitted = databases.admission.admit(&target.name)?;
         let target = Target { version: request.version, ..target.clone() };
-        databases.send(&admitted, &target, &rights, Forward::Allowed, request, None).await
+        databases.send(&target, &rights, Forward::Allowed, request, None).await
     }
 
     /// It runs a query first, so it is refused whenever a read would be, and the database upgrades

@@ -48,7 +48,7 @@ impl Reply {
 
     pub fn of_error(error: &Error) -> Self {
         let (status, json) = respond::refusal(error);
-        Self::new(status, Content::Json(Encoded::Whole(json.into())))
+        Self::new(status, Content::Json(Encoded::Whole(json)))
     }
 
     pub(super) fn redirect(location: String) -> Self {

@@ -76,10 +76,9 @@ impl Call<'_> {
 
     async fn admit(&self) -> Result<Synced> {
         let (Self { databases, target, .. }, rights) = (self, self.rights()?);
-        let admitted = databases.admission.admit(&target.name)?;
+        let _admitted = databases.admission.admit(&target.name)?;
         let read = SqlRequest::single(Statement::new("SELECT 1", Vec::new()));
-        let mut answer =
-            databases.send(&admitted, target, &rights, Forward::Allowed, read, None).await?;
+        let mut answer = databases.send(target, &rights, Forward::Allowed, read, None).await?;
         answer.reply.results.remove(0)?;
         let (name, db) = (Arc::from(&*target.name), answer.db.expect("it ran at a home"));
         let wanted = Wanted { name, db: Some(db), ..Wanted::default() };

@@ -4,7 +4,7 @@
 //! table once, with its reply, even if its client has gone. Until then it keeps its place in admission.
 
 use super::connection::Turn;
-use super::entrance::Entrance;
+use super::entrance::Letterbox;
 use crate::database::{Begun, Reply, Rest, Trying, Whole};
 use crate::door::Door;
 use crate::headers::Headers;
@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Instant;
 use tidewater_auth::Recalled;
 use tidewater_catalog::{Timeouts, TriedReply};
-use tidewater_model::home::GroupReply;
+use tidewater_model::home::{GroupReply, Refusal, is_overloaded};
 use tidewater_model::sql::{SqlReply, rows_in};
 use tidewater_model::{Code, Error, Result};
 use tidewater_net::{CallError, LARGE_REPLY_BYTES};
@@ -61,7 +61,7 @@ pub enum Started {
 pub struct Calls {
     door: Arc<Door>,
     runtime: Handle,
-    entrance: Entrance,
+    letterbox: Letterbox,
     waiting: Slab<Waiting>,
     count: u64,
     /// The tries that the loop has yet to be told to stop.
@@ -101,11 +101,11 @@ impl Turn<'_> {
 }
 
 impl Calls {
-    pub fn new(door: Arc<Door>, entrance: Entrance) -> Self {
+    pub fn new(door: Arc<Door>, letterbox: Letterbox) -> Self {
         Self {
             door,
             runtime: Handle::current(),
-            entrance,
+            letterbox,
             waiting: Slab::new(),
             count: 0,
             abandoned: Vec::new(),
@@ -134,7 +134,7 @@ impl Calls {
 
     fn spawn(&self, ticket: Ticket, rest: Rest) -> State {
         self.in_tasks_total.increment(1);
-        let mut sender = ReplySender { entrance: self.entrance.clone(), ticket, reply: None };
+        let mut sender = ReplySender { letterbox: self.letterbox.clone(), ticket, reply: None };
         State::InTask(self.runtime.spawn(async move { sender.set(rest.await) }).abort_handle())
     }
 
@@ -157,6 +157,11 @@ impl Calls {
             (Outcome::Answered(Ok(reply)), Some(caller)) if !waiting.is_called_off => {
                 let _runtime = self.runtime.enter();
                 return Some((caller, trying.finish(&self.door.databases, reply)));
+            }
+            (Outcome::Answered(Err(Refusal::Failed(error))), caller) if is_overloaded(&error) => {
+                let _runtime = self.runtime.enter();
+                let reply = trying.fail(&self.door.databases, error);
+                return Some((caller?, reply));
             }
             _ if waiting.is_called_off => {
                 trying.note_time(&self.door.databases);
@@ -250,7 +255,7 @@ fn called_off() -> Error {
 
 /// Sends a task's reply as it is dropped, so that one is sent however the task ends.
 struct ReplySender {
-    entrance: Entrance,
+    letterbox: Letterbox,
     ticket: Ticket,
     reply: Option<Result<Reply>>,
 }
@@ -263,6 +268,6 @@ impl ReplySender {
 
 impl Drop for ReplySender {
     fn drop(&mut self) {
-        self.entrance.reply(self.ticket, self.reply.take().unwrap_or_else(|| Err(called_off())));
+        self.letterbox.reply(self.ticket, self.reply.take().unwrap_or_else(|| Err(called_off())));
     }
 }

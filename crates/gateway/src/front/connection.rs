@@ -3,8 +3,9 @@
 
 use super::calls::Calls;
 use super::direct::Direct;
-use super::entrance::Arrival;
+use super::entrance::{Arrival, Speaks};
 use super::http1::Http1;
+use super::http2::Http2;
 use crate::database::Reply;
 use crate::listener::WRITE_STALL_TIME;
 use crate::seats::Seat;
@@ -65,6 +66,11 @@ pub trait Protocol: Send {
 
     fn has_room(&self, line: &Line, calls: &Calls) -> bool;
 
+    /// Whether it has read something as it was sending, which [`Protocol::take_requests`] must see to.
+    fn has_unstarted(&self) -> bool {
+        false
+    }
+
     /// Whether a client that will send no more has thereby called off the requests that are still unread.
     fn ends_at_hang_up(&self) -> bool;
 
@@ -103,17 +109,19 @@ pub struct Connection {
 
 impl Connection {
     pub fn adopt(
-        Arrival { parts: (socket, tls, unread), seat, address }: Arrival,
+        Arrival { parts: (socket, tls, unread), seat, speaks }: Arrival,
         place: (&Sockets, usize),
         waker: Waker,
         now: Instant,
     ) -> io::Result<Self> {
+        let line = Line { wire: Wire::adopt(socket, tls, &unread, place)?, seat, waker };
         Ok(Self {
-            line: Line { wire: Wire::adopt(socket, tls, &unread, place)?, seat, waker },
-            protocol: match address {
-                Some(address) => Box::new(Direct::new(address, now)),
-                None => Box::new(Http1::new(now)),
+            protocol: match speaks {
+                Speaks::Http1 => Box::new(Http1::new(now)),
+                Speaks::Http2(door, runtime) => Box::new(Http2::new(door, runtime, &line)),
+                Speaks::Direct(address) => Box::new(Direct::new(address, now)),
             },
+            line,
             will_read: false,
             will_send: false,
             wants_room: false,
@@ -121,6 +129,10 @@ impl Connection {
             stalled_since: None,
             end: None,
         })
+    }
+
+    pub fn wire(&mut self) -> &mut Wire {
+        &mut self.line.wire
     }
 
     pub fn into_wire(self) -> (Wire, Arc<Seat>) {
@@ -163,7 +175,9 @@ impl Connection {
     }
 
     pub fn may_go_on_reading(&self, calls: &Calls) -> bool {
-        self.wants_room && self.end.is_none() && self.protocol.has_room(&self.line, calls)
+        self.end.is_none()
+            && (self.wants_room && self.protocol.has_room(&self.line, calls)
+                || self.protocol.has_unstarted())
     }
 
     pub fn reply(&mut self, id: u32, reply: Result<Reply>, now: Instant) {

@@ -1,4 +1,4 @@
-//! What passes between tasks and the loop: connections either way, and the replies that tasks have made.
+//! What passes between tasks and the loops: connections either way, and the replies that tasks have made.
 
 use crate::body::{RequestBody, STALL_TIME};
 use crate::database::Reply;
@@ -13,6 +13,7 @@ use hyper::Request;
 use hyper::header::{HeaderValue, SEC_WEBSOCKET_PROTOCOL};
 use hyper_util::rt::TokioIo;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Wake, Waker};
 use tidewater_direct::{PATH, SUBPROTOCOL};
 use tidewater_model::{Code, Result};
@@ -32,27 +33,46 @@ pub enum Letter {
 pub struct Arrival {
     pub parts: Parts,
     pub seat: Arc<Seat>,
-    /// For the direct protocol, the headers that say where the connection was made to.
-    pub address: Option<Box<KeptHead>>,
+    pub speaks: Speaks,
 }
 
+pub enum Speaks {
+    Http1,
+    Http2(Arc<Door>, Handle),
+    /// With the headers that say where the connection was made to.
+    Direct(Box<KeptHead>),
+}
+
+/// Deals connections to the loops' front doors in turn.
 #[derive(Clone)]
-pub struct Entrance(Mail<Letter>);
+pub struct Entrance {
+    doors: Arc<[Letterbox]>,
+    /// HTTP/1.1 is counted apart, as each direct connection has come through as that just before.
+    dealt: Arc<[AtomicUsize; 2]>,
+}
 
 impl Entrance {
-    pub(super) fn new(mail: Mail<Letter>) -> Self {
-        Self(mail)
+    pub(super) fn to(doors: Arc<[Letterbox]>) -> Option<Self> {
+        (!doors.is_empty()).then(|| Self { doors, dealt: Arc::default() })
     }
 
-    pub fn hand_over_http(&self, stream: Stream, seat: Arc<Seat>) {
-        self.hand_over(stream, seat, None);
-    }
-
-    fn hand_over(&self, stream: Stream, seat: Arc<Seat>, address: Option<Box<KeptHead>>) {
+    pub fn hand_over(&self, stream: Stream, seat: Arc<Seat>, speaks: Speaks) {
+        let dealt = self.dealt[usize::from(matches!(speaks, Speaks::Http1))].fetch_add(1, Relaxed);
+        let Letterbox(door) = &self.doors[dealt % self.doors.len()];
         match stream.into_parts() {
-            Ok(parts) => self.0.send(Letter::Arrived(Box::new(Arrival { parts, seat, address }))),
+            Ok(parts) => door.send(Letter::Arrived(Box::new(Arrival { parts, seat, speaks }))),
             Err(error) => tracing::debug!(%error, "a client's connection failed"),
         }
+    }
+}
+
+/// The way to one loop's front door.
+#[derive(Clone)]
+pub(super) struct Letterbox(Mail<Letter>);
+
+impl Letterbox {
+    pub(super) fn new(mail: Mail<Letter>) -> Self {
+        Self(mail)
     }
 
     pub(super) fn reply(&self, ticket: Ticket, reply: Result<Reply>) {
@@ -72,7 +92,7 @@ impl Entrance {
     }
 }
 
-struct ConnectionWaker(Entrance, usize);
+struct ConnectionWaker(Letterbox, usize);
 
 impl Wake for ConnectionWaker {
     fn wake(self: Arc<Self>) {
@@ -102,7 +122,7 @@ pub fn upgrade(
         let parts = upgraded.downcast::<TokioIo<Stream>>().expect("hyper serves only streams");
         let mut stream = parts.io.into_inner();
         stream.unread = [&parts.read_buf[..], &stream.unread].concat()[..].into();
-        entrance.hand_over(stream, seat, Some(address));
+        entrance.hand_over(stream, seat, Speaks::Direct(address));
     });
     Ok(response)
 }

@@ -1,4 +1,4 @@
-//! The front door on an edge's loop: the direct protocol, and plain HTTP/1.1.
+//! The front door on each of an edge's loops: the direct protocol, plain HTTP/1.1 and HTTP/2.
 //!
 //! A connection is accepted and secured by a task, and comes here through the [`Entrance`]. A plain request
 //! is then read, checked, tried at its home and answered with no task, timer or other thread. Any other
@@ -10,10 +10,12 @@ mod connection;
 mod direct;
 mod entrance;
 mod http1;
+mod http2;
+mod pipe;
 mod plain;
 mod slots;
 
-pub use entrance::{Entrance, upgrade};
+pub use entrance::{Entrance, Speaks, upgrade};
 pub use plain::may_be_plain;
 
 use crate::database::Reply;
@@ -22,7 +24,7 @@ use crate::handshake::Tls;
 use crate::seats::Seats;
 use calls::{Caller, Calls};
 use connection::{Connection, End, Turn};
-use entrance::{Arrival, Exit, Letter};
+use entrance::{Arrival, Exit, Letter, Letterbox};
 use slab::Slab;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -46,26 +48,29 @@ const SWEEP_GAP_WHILE_STOPPING: Duration = Duration::from_millis(50);
 /// A front door that still lacks its [`Door`], which needs its [`Entrance`].
 pub struct Opening {
     sockets: Sockets,
-    entrance: Entrance,
+    letterbox: Letterbox,
     letters: Mailbox<Letter>,
 }
 
-pub fn open((sockets, bell): (Sockets, Bell)) -> (Entrance, Opening) {
-    let (mail, letters) = bell.mailbox();
-    let entrance = Entrance::new(mail);
-    (entrance.clone(), Opening { sockets, entrance, letters })
+pub fn open(loops: Vec<(Sockets, Bell)>) -> (Option<Entrance>, Vec<Opening>) {
+    let open = |(sockets, bell): (Sockets, Bell)| {
+        let (mail, letters) = bell.mailbox();
+        Opening { sockets, letterbox: Letterbox::new(mail), letters }
+    };
+    let openings = Vec::from_iter(loops.into_iter().map(open));
+    (Entrance::to(openings.iter().map(|it| it.letterbox.clone()).collect()), openings)
 }
 
 impl Opening {
     pub fn finish(self, door: Arc<Door>, tls: Option<Tls>, seats: Arc<Seats>) -> Box<dyn Front> {
-        let (Self { sockets, entrance, letters }, now) = (self, Instant::now());
-        entrance.tell_of_stop(seats.clone());
+        let (Self { sockets, letterbox, letters }, now) = (self, Instant::now());
+        letterbox.tell_of_stop(seats.clone());
         Box::new(LoopFront {
-            calls: Calls::new(door.clone(), entrance.clone()),
+            calls: Calls::new(door.clone(), letterbox.clone()),
             idle_time: door.idle_time,
             exit: Exit::new(door, tls),
             sockets,
-            entrance,
+            letterbox,
             letters,
             seats,
             connections: Slab::new(),
@@ -80,7 +85,7 @@ impl Opening {
 
 struct LoopFront {
     sockets: Sockets,
-    entrance: Entrance,
+    letterbox: Letterbox,
     exit: Exit,
     letters: Mailbox<Letter>,
     seats: Arc<Seats>,
@@ -96,6 +101,13 @@ struct LoopFront {
 }
 
 impl Front for LoopFront {
+    fn move_to(&mut self, sockets: Sockets) {
+        let from = std::mem::replace(&mut self.sockets, sockets);
+        let wires = self.connections.iter_mut().map(|(slot, it)| (slot, it.wire()));
+        let failed = wires.filter_map(|(slot, wire)| wire.move_between(&from, &self.sockets, slot));
+        Vec::from_iter(failed).into_iter().for_each(|ready| self.note(ready));
+    }
+
     fn note(&mut self, ready: Ready) {
         let Some(connection) = self.connections.get_mut(ready.slot) else { return };
         connection.note(ready);
@@ -127,7 +139,8 @@ impl Front for LoopFront {
         self.calls.take_abandoned(calls);
     }
 
-    fn answer(&mut self, ticket: Ticket, outcome: Outcome) {
+    fn answer(&mut self, now: Instant, ticket: Ticket, outcome: Outcome) {
+        self.now = now;
         let replied = self.calls.note_outcome(ticket, outcome);
         self.reply(replied);
     }
@@ -154,7 +167,7 @@ impl Front for LoopFront {
 impl LoopFront {
     fn admit(&mut self, arrival: Arrival) {
         let entry = self.connections.vacant_entry();
-        let (slot, waker) = (entry.key(), self.entrance.waker(entry.key()));
+        let (slot, waker) = (entry.key(), self.letterbox.waker(entry.key()));
         match Connection::adopt(arrival, (&self.sockets, slot), waker, self.now) {
             Ok(connection) => {
                 entry.insert(connection);

@@ -1,4 +1,4 @@
-//! HTTP/2: many requests at once on one connection, each in a task of its own.
+//! HTTP/2: many requests at once on one connection. An edge's [loop](crate::front) drives it, or else a task.
 //!
 //! The replies that are ready in one turn of the thread leave together. Each request passes the same
 //! door and admission as over HTTP/1.1, and [`places`] bounds what only this protocol lets pile up.
@@ -7,7 +7,7 @@ mod places;
 mod reply;
 mod request;
 
-pub use request::StreamBody;
+pub use request::{Answering, Exchange, StreamBody, response};
 
 use crate::door::Door;
 use crate::listener::{BUFFER_BYTES, HANDSHAKE_TIME, WRITE_STALL_TIME};
@@ -34,14 +34,15 @@ const PARTING_TIME: Duration = Duration::from_secs(1);
 /// How a connection that speaks it starts.
 pub const OPENING: &[u8] = b"PRI ";
 
-/// With no seat, each request is told that the node is full.
+/// `accept` sees to each request's answer. With no seat, each request is told that the node is full.
 pub async fn serve(
     socket: impl AsyncRead + AsyncWrite + Unpin,
     door: Arc<Door>,
     seat: Option<Arc<Seat>>,
+    accept: impl FnMut(Exchange),
 ) -> io::Result<()> {
     let idle_time = door.idle_time;
-    let mut connection = Connection::open(socket, Places::new(door, seat.clone())).await?;
+    let mut connection = Connection::open(socket, Places::new(door, seat.clone()), accept).await?;
     let closing = async {
         match &seat {
             Some(seat) => seat.closing().await,
@@ -59,16 +60,17 @@ pub async fn serve(
     }
 }
 
-struct Connection<S> {
+struct Connection<S, A> {
     frames: h2::server::Connection<Gathering<S>, reply::Piece>,
     socket: Gathering<S>,
     places: Arc<Places>,
+    accept: A,
     /// When it last had a request. That one's reply may be in the kernel for long after.
     last_busy: Option<Instant>,
 }
 
-impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
-    async fn open(socket: S, places: Arc<Places>) -> io::Result<Self> {
+impl<S: AsyncRead + AsyncWrite + Unpin, A: FnMut(Exchange)> Connection<S, A> {
+    async fn open(socket: S, places: Arc<Places>, accept: A) -> io::Result<Self> {
         let socket = Gathering::new(socket);
         let handshake = h2::server::Builder::new()
             .max_concurrent_streams(STREAMS)
@@ -85,7 +87,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             frames
         });
         let frames = timeout(HANDSHAKE_TIME, sending).await??;
-        Ok(Self { frames, socket, places, last_busy: None })
+        Ok(Self { frames, socket, places, accept, last_busy: None })
     }
 
     /// Tells the client which requests will still be answered, so that it sends the rest elsewhere.
@@ -139,11 +141,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                 return Poll::Ready(Ok(()));
             };
             match self.places.take() {
-                Some(place) => drop(tokio::spawn(request::answer(request, respond, place))),
+                Some(place) => (self.accept)(Exchange::new(request, respond, place)),
                 None => respond.send_reset(h2::Reason::REFUSED_STREAM),
             }
         }
-        // The first reply of a turn wakes this task, which then runs after the turn's other requests.
+        // The first reply of a turn wakes the connection, which is then polled after the turn's other requests.
         ready!(self.socket.poll_send(cx))?;
         Poll::Pending
     }

@@ -3,6 +3,7 @@
 use super::places::Place;
 use super::reply::{self, Respond};
 use crate::body::RequestBody;
+use crate::database::Reply;
 use crate::headers::Headers;
 use crate::listener::BUFFER_BYTES;
 use crate::{respond, seats};
@@ -22,36 +23,94 @@ use std::task::{Context, Poll, Waker, ready};
 /// A body that has come in more frames than this is read as one that is still arriving.
 const FRAMES_OF_A_WHOLE_BODY: usize = 4;
 
-pub async fn answer(request: Request<RecvStream>, mut respond: Respond, place: Arc<Place>) {
-    let (head, stream) = request.into_parts();
-    let (is_head, uri) = (head.method == Method::HEAD, head.uri.clone());
-    if head.headers.contains_key(EXPECT) {
-        let mut go_on = hyper::Response::new(());
-        *go_on.status_mut() = StatusCode::CONTINUE;
-        let _ = respond.send_informational(go_on);
+/// A request whose headers have come.
+pub struct Exchange {
+    head: Parts,
+    body: StreamBody,
+    pub answering: Answering,
+}
+
+/// The way back to a request's client.
+pub struct Answering {
+    respond: Respond,
+    uri: Uri,
+    is_head: bool,
+    place: Arc<Place>,
+}
+
+impl Exchange {
+    pub(super) fn new(
+        request: Request<RecvStream>,
+        mut respond: Respond,
+        place: Arc<Place>,
+    ) -> Self {
+        let (head, stream) = request.into_parts();
+        if head.headers.contains_key(EXPECT) {
+            let mut go_on = hyper::Response::new(());
+            *go_on.status_mut() = StatusCode::CONTINUE;
+            let _ = respond.send_informational(go_on);
+        }
+        let mut body = StreamBody::new(&head, stream, place.clone());
+        let (uri, is_head) = (head.uri.clone(), head.method == Method::HEAD);
+        body.is_whole = head.method == Method::POST
+            && uri.path().starts_with("/db/")
+            && !crate::database::is_of_sync(uri.path())
+            && body.has_come_whole();
+        Self { head, body, answering: Answering { respond, uri, is_head, place } }
     }
-    let body = StreamBody::new(&head, stream, place.clone());
-    let response = tokio::select! {
-        biased;
-        _ = poll_fn(|cx| respond.poll_reset(cx)) => return,
-        response = through_door(head, body, &place) => response,
-    };
-    if let Some(rest) = reply::begin(respond, response, is_head, &place.among.backlog) {
-        Box::pin(rest.send(uri.path(), &place.among.backlog)).await;
+
+    /// Its path, headers and body, if it is a `POST` to a database that has all come, from no web page.
+    pub fn as_plain(&self) -> Option<(&str, Headers<'_>, &[u8])> {
+        as_plain(&self.head, &self.body)
+    }
+
+    pub async fn answer(self) {
+        let Self { head, body, mut answering } = self;
+        let place = answering.place.clone();
+        let response = tokio::select! {
+            biased;
+            _ = poll_fn(|cx| answering.respond.poll_reset(cx)) => return,
+            response = through_door(head, body, &place) => response,
+        };
+        if let Some(rest) = answering.begin(response) {
+            Box::pin(rest).await;
+        }
     }
 }
 
-async fn through_door(head: Parts, mut body: StreamBody, place: &Place) -> Response {
-    let (door, path) = (&place.among.door, head.uri.path());
-    let Some(seat) = &place.among.seat else { return respond::error(&seats::none_is_free()) };
-    let mut headers = Headers::from(&head.headers);
+impl Answering {
+    pub fn id(&self) -> u32 {
+        self.respond.stream_id().as_u32()
+    }
+
+    /// Whether its client has called it off. If not, `cx` is woken when it does.
+    pub fn is_reset(&mut self, cx: &mut Context<'_>) -> bool {
+        self.respond.poll_reset(cx).is_ready()
+    }
+
+    /// Sends what it can at once, and gives the sending of any rest.
+    pub fn begin(self, response: Response) -> Option<impl Future<Output = ()> + Send> {
+        let Self { respond, uri, is_head, place } = self;
+        let rest = reply::begin(respond, response, is_head, &place.among.backlog)?;
+        Some(async move { rest.send(uri.path(), &place.among.backlog).await })
+    }
+}
+
+pub fn response(reply: tidewater_model::Result<Reply>) -> Response {
+    reply.map_or_else(|error| respond::error(&error), Response::from)
+}
+
+fn as_plain<'a>(head: &'a Parts, body: &'a StreamBody) -> Option<(&'a str, Headers<'a>, &'a [u8])> {
+    let mut headers = body.is_whole.then(|| Headers::from(&head.headers))?;
     headers.host = head.uri.authority().map(|it| it.as_str().as_bytes()).or(headers.host);
-    let is_plain = head.method == Method::POST
-        && path.starts_with("/db/")
-        && !crate::database::is_of_sync(path);
-    if is_plain && headers.origin.is_none() && body.has_come_whole() {
-        let reply = door.answer_plain(path, &headers, &body.ahead).await;
-        return reply.map_or_else(|error| respond::error(&error), Response::from);
+    headers.origin.is_none().then(|| (head.uri.path(), headers, &body.ahead[..]))
+}
+
+async fn through_door(head: Parts, body: StreamBody, place: &Place) -> Response {
+    let door = &place.among.door;
+    let Some(seat) = &place.among.seat else { return respond::error(&seats::none_is_free()) };
+    if let Some((path, headers, body)) = as_plain(&head, &body) {
+        return response(door.answer_plain(path, &headers, body).await);
     }
     let request = Request::from_parts(as_in_http1(head), RequestBody::of_stream(body));
     Box::pin(door.answer(request, seat.clone())).await
@@ -72,6 +131,8 @@ pub struct StreamBody {
     stream: RecvStream,
     /// Taken from the stream, and not yet handed on.
     ahead: Bytes,
+    /// Whether it is that of a `POST` to a database, and is all in `ahead`.
+    is_whole: bool,
     /// What its `Content-Length` says is still to be handed on.
     left: Option<u64>,
     /// A refused body is read to its end after the reply has left.
@@ -81,7 +142,7 @@ pub struct StreamBody {
 impl StreamBody {
     fn new(head: &Parts, stream: RecvStream, place: Arc<Place>) -> Self {
         let left = head.headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
-        Self { stream, ahead: Bytes::new(), left, place }
+        Self { stream, ahead: Bytes::new(), is_whole: false, left, place }
     }
 
     pub fn bytes_of_all_bodies(&self) -> u64 {

@@ -241,7 +241,7 @@ impl Reseeding {
             self.rejoin(group, kept).await?;
         }
         self.recovered.clear();
-        Ok(())
+        self.wait_for_the_rejoining().await
     }
 
     /// Whether the store has lost a time in which the group's disks may have been put back too.
@@ -515,7 +515,7 @@ impl Reseeding {
         unrebuilt.filter_map(|db| self.in_lake.get(&db)).map(stub).collect()
     }
 
-    async fn rejoin(&self, group: GroupId, mut kept: BTreeMap<DbId, Timestamp>) -> Result<()> {
+    async fn rejoin(&mut self, group: GroupId, mut kept: BTreeMap<DbId, Timestamp>) -> Result<()> {
         if self.is_preview {
             return Ok(());
         }
@@ -532,11 +532,28 @@ impl Reseeding {
         }
         let stubs = self.stubs_for(group);
         let time = stubs.iter().map(|(_, stub)| stub.last.time).fold(time, Ord::max);
+        let has_nothing_to_ship = kept.is_empty() && group != GroupId::CATALOG;
         let rejoin = Rejoin { heard: head.heard(), time, kept: kept.into_iter().collect(), stubs };
         if group != GroupId::CATALOG {
             self.control().give_up_later_marks(group, time).await?;
         }
         self.control().mend(group, Mend::Rejoin(rejoin)).await?;
+        // The wait is about a second, and the next group's turn can't depend on such a group.
+        if has_nothing_to_ship {
+            self.rejoining.push(group);
+            return Ok(());
+        }
+        self.wait_until_in_step(group).await
+    }
+
+    pub(super) async fn wait_for_the_rejoining(&mut self) -> Result<()> {
+        for group in std::mem::take(&mut self.rejoining) {
+            self.wait_until_in_step(group).await?;
+        }
+        Ok(())
+    }
+
+    async fn wait_until_in_step(&self, group: GroupId) -> Result<()> {
         for _ in 0..WAITING.1 {
             let status = self.control().status_of(group).await?;
             if status.rift.is_none()

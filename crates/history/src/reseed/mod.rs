@@ -130,6 +130,8 @@ struct Reseeding {
     recovered: BTreeMap<DbId, GroupId>,
     /// The groups that have had their turn and wait for databases, with the records that they keep.
     waiting: Vec<(GroupId, BTreeMap<DbId, Timestamp>)>,
+    /// Groups that have been told to rejoin, and have yet to be seen in step with the lake.
+    rejoining: Vec<GroupId>,
     /// For each name that several served databases have, those and their groups, oldest first.
     namesakes: Vec<Vec<(GroupId, DatabaseInfo)>>,
     merging: merge::Merging,
@@ -197,6 +199,7 @@ async fn reseed(
         retired: BTreeSet::new(),
         recovered: BTreeMap::new(),
         waiting: Vec::new(),
+        rejoining: Vec::new(),
         namesakes: Vec::new(),
         merging: merge::Merging::default(),
         steps: Mutex::default(),
@@ -278,6 +281,9 @@ async fn reseed(
         reseeded.push(route.group);
         run.reseed_group(route, status).await?;
         // It can retire now, and its members then remove it.
+        if run.retired.contains(&route.group) {
+            run.wait_for_the_rejoining().await?;
+        }
         run.routes.retain(|id, _| preview || *id != route.group || !run.retired.contains(id));
     }
     if preview {
@@ -617,6 +623,7 @@ impl Reseeding {
     }
 
     async fn see_to_the_homeless(&mut self, reseeded: &[GroupId]) -> Result<()> {
+        self.wait_for_the_rejoining().await?;
         let unheld = |it: &&Listing| {
             it.is_live() && !self.owners.contains_key(&it.db) && !self.in_lake.contains_key(&it.db)
         };

@@ -19,6 +19,7 @@
 //!
 //! The calls after the first are safe to repeat, and any lake node takes them.
 
+use super::whole_fork::WholeFork;
 use super::{At, at_least, bare, chain, check, may_pass};
 use crate::file::OpenFile;
 use crate::releases::{Carried, cannot_leave_out};
@@ -36,7 +37,7 @@ use tidewater_engine::App;
 use tidewater_model::home::WholeCopy;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::sql::{Access, SqlRequest, Statement};
-use tidewater_model::{Code, DbId, Result, Version, limits};
+use tidewater_model::{Code, DbId, Position, Result, Version, limits};
 use tidewater_schema::counter_names;
 use tidewater_schema::sql::literal;
 use tidewater_transfer::{Batches, Origin};
@@ -46,12 +47,13 @@ const MOST_IMPORTS: usize = 64;
 /// An import whose command has been silent for this long is abandoned.
 const IDLE_TIME: Duration = Duration::from_secs(60);
 /// A full buffer drains as the lake catches up, and a load is what fills it.
-const PATIENCE: (Duration, Duration) = (Duration::from_secs(90), Duration::from_millis(500));
+pub(super) const PATIENCE: (Duration, Duration) =
+    (Duration::from_secs(90), Duration::from_millis(500));
 /// A copy's rows are read again if it moves to another home before they enter.
 const COMPLETIONS: u32 = 5;
 
 /// Adds a batch as one transaction, with a key that makes it safe to send again.
-async fn add_batch(
+pub(super) async fn add_batch(
     copy: &mut Reservation,
     access: Access,
     number: u64,
@@ -76,22 +78,29 @@ async fn add_batch(
     }
 }
 
-/// Only within [`History::on_thread`].
-fn complete(shared: &Shared, copy: &mut Reservation) -> Result<Described> {
-    let mut once = async || {
-        let as_of = copy.position().await?;
-        let mut whole = WholeCopy { as_of, changes: Default::default(), parts: Vec::new() };
-        if let Some(app) = copy.app() {
-            let filled = at_least(&shared.lake, copy.db(), as_of.lsn).await?;
-            if filled.first_lsn.is_none() {
-                whole = shared.lake.whole_copy(&filled, app).await?;
-            }
+/// The rows of the app's tables in a copy that was filled by SQL, which the lake has taken as it takes any.
+fn logged_rows(shared: &Shared, copy: &Reservation, as_of: Position) -> Result<WholeCopy> {
+    if let Some(app) = copy.app() {
+        let filled = wait(at_least(&shared.lake, copy.db(), as_of.lsn))?;
+        if filled.first_lsn.is_none() {
+            return wait(shared.lake.whole_copy(&filled, app));
         }
-        copy.complete(whole).await
+    }
+    Ok(WholeCopy { as_of, changes: Default::default(), parts: Vec::new() })
+}
+
+/// `rows` gives the copy's rows as of a position. Only within [`History::on_thread`].
+fn complete(
+    copy: &mut Reservation,
+    mut rows: impl FnMut(&Reservation, Position) -> Result<WholeCopy>,
+) -> Result<Described> {
+    let mut once = || {
+        let whole = rows(copy, wait(copy.position())?)?;
+        wait(copy.complete(whole))
     };
     let mut is_unknown = false;
     for tries_left in (0..COMPLETIONS).rev() {
-        let error = match wait(once()) {
+        let error = match once() {
             Ok(described) => return Ok(described),
             Err(error) if error.code == Code::NotFound => {
                 return Err(Code::Conflict.error("the copy was deleted while it was loading"));
@@ -159,10 +168,9 @@ pub(super) async fn fork(
         if without_releases.iter().any(|it| !versions.is_withdrawn(*it)) {
             crate::stamps::advance(shared, &source, version, &file.connection)?;
         }
-        let made = OpenFile::new(
-            shared,
-            &shared.live_release(source.app, version)?.new_database(shared)?,
-        )?;
+        let release = shared.live_release(source.app, version)?;
+        let made = OpenFile::new(shared, &release.new_database(shared)?)?;
+        let whole = WholeFork::of(shared, [&file, &made], &release)?;
         let mut copy = wait(shared.control.reserve(Wanted { name, region, app }, version))?;
         let noted = wait(shared.control.note_fork(source.db, copy.db()));
         // An erasure that this node has yet to hear of will list the copy.
@@ -171,8 +179,19 @@ pub(super) async fn fork(
                 true => Err(tidewater_lake::was_erased(&source.name)),
                 false => Ok(()),
             })
-            .and_then(|()| fill(&file, &made, &mut copy))
-            .and_then(|()| complete(shared, &mut copy));
+            .and_then(|()| match &whole {
+                Some(whole) => {
+                    let stored = whole.fill(&mut copy)?;
+                    complete(&mut copy, |copy, as_of| match as_of == stored.as_of {
+                        true => Ok(stored.clone()),
+                        false => whole.rows_again(copy, as_of),
+                    })
+                }
+                None => {
+                    fill(&file, &made, &mut copy)?;
+                    complete(&mut copy, |copy, as_of| logged_rows(shared, copy, as_of))
+                }
+            });
         // If this fails too, the database is deleted once its claim runs out.
         let mut reply = json!(filled.inspect_err(|_| _ = wait(copy.abandon()))?);
         reply["releases"] = json!(releases);
@@ -326,7 +345,9 @@ pub(super) async fn finish(
     Segments((name, id)): Segments<(String, u64)>,
 ) -> Result<Json<Described>> {
     let mut copy = history.unpark(&name, DbId(id)).await?;
-    history.on_thread(move |shared| complete(shared, &mut copy)).await.map(Json)
+    let finish =
+        move |shared: &Shared| complete(&mut copy, |copy, as_of| logged_rows(shared, copy, as_of));
+    history.on_thread(finish).await.map(Json)
 }
 
 pub(super) async fn abandon(

@@ -39,6 +39,7 @@ mod rules;
 mod steps;
 pub mod timeline;
 mod trees;
+mod whole_fork;
 pub mod write_off;
 
 pub(crate) use load::Imports;

@@ -5,6 +5,7 @@
 //! requests and cursors' results are all bounded.
 
 mod message;
+mod opening;
 mod read_only;
 mod stream;
 
@@ -65,6 +66,7 @@ enum MessageKind {
 #[derive(Default)]
 pub struct Socket {
     greeted: bool,
+    is_pooled: bool,
     stored: StoredSql,
     last_key: StreamKey,
     stream_ids: HashMap<i32, StreamKey>,
@@ -80,6 +82,12 @@ pub struct Socket {
 }
 
 impl Socket {
+    /// For a client that waits for each reply, and puts its stream back in a pool if `BEGIN` is refused. Any
+    /// other client's stream then takes no statement until it has ended or begun a transaction.
+    pub fn pooled() -> Self {
+        Self { is_pooled: true, ..Self::default() }
+    }
+
     /// Takes one text message. An error is a breach of the protocol, and ends the connection.
     pub fn receive(&mut self, json: &[u8]) -> Result<()> {
         let message: ClientMessage = read::parse(json)?;
@@ -303,7 +311,7 @@ impl Socket {
 
     fn finish(&mut self, key: StreamKey, reply: Result<SqlReply>) {
         let stream = self.streams.get_mut(&key).expect("a stream outlives its calls");
-        let (job, response) = stream.finish(reply);
+        let (job, response) = stream.finish(reply, self.is_pooled);
         self.conclude(key, &job, response);
     }
 

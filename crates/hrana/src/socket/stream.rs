@@ -1,6 +1,7 @@
 //! One stream of a WebSocket: its session, its cursor, and its requests, which run one at a time.
 
 use super::message::Response;
+use super::opening::opens;
 use super::read_only::{begins_read_only, stays_read_only};
 use crate::cursor::Cursor;
 use crate::in_vain::InVain;
@@ -46,6 +47,8 @@ pub(super) struct Stream {
     standing: Standing,
     sent: Sent,
     in_vain: Option<InVain>,
+    /// Whether the running command is meant to leave a transaction open.
+    opens: bool,
     /// Whether any transaction that the last request leaves open is known to be read-only.
     is_read_only: bool,
     pub queue: VecDeque<Job>,
@@ -100,6 +103,7 @@ impl Stream {
         let response = match task {
             Task::Run(command) | Task::OpenCursor(command) => {
                 self.running = Some(started);
+                self.opens = opens(&command);
                 let request;
                 (request, self.sent) = self.standing.request(vec![command], false);
                 self.is_read_only = match request.session.transaction {
@@ -125,14 +129,15 @@ impl Stream {
         Some(Progress::Done(started, response))
     }
 
-    /// Ends the running job.
-    pub fn finish(&mut self, reply: Result<SqlReply>) -> (Started, Response) {
+    /// Ends the running job. `is_pooled` is as in [`super::Socket::pooled`].
+    pub fn finish(&mut self, reply: Result<SqlReply>, is_pooled: bool) -> (Started, Response) {
         let started = self.running.take().expect("a reply follows a call");
         if started.ends_stream {
             // If the rollback was lost, the home drops the transaction when it idles.
             return (started, Response::Bare("close_stream"));
         }
         let closes = self.queue.front().is_some_and(|job| matches!(job.task, Task::Close));
+        let is_refused = reply.is_err() || self.sent.is_withheld;
         let mut results = match reply {
             Ok(SqlReply { mut results, session, .. }) => {
                 if let Some(in_vain) = self.in_vain.filter(|_| closes) {
@@ -143,6 +148,13 @@ impl Stream {
             Err(error) => self.standing.fail(take(&mut self.sent), error),
         };
         let result = results.pop().expect("a result for each command");
+        // What was meant for the transaction may be waiting here, or be on its way.
+        let has_sent_on = !self.queue.is_empty();
+        if self.opens
+            && (is_refused && !is_pooled || (is_refused || result.is_err()) && has_sent_on)
+        {
+            self.standing.miss_opening();
+        }
         if !started.opens_cursor {
             return (started, Response::Result(result));
         }

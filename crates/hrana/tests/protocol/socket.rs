@@ -143,6 +143,63 @@ fn a_stream_stays_in_a_lost_transaction_until_told_that_it_cannot_end_it() {
     }
 }
 
+/// Whether `next` runs, on a stream whose only request so far was refused.
+fn runs_after_refusal(socket: Socket, refused: Json, next: &[&str], waits: bool) -> bool {
+    let mut peer = Peer { socket, ..Peer::default() };
+    peer.socket.receive(br#"{"type":"hello","jwt":null}"#).unwrap();
+    peer.open(1);
+    peer.send(refused);
+    let (key, _) = peer.calls.pop_front().unwrap();
+    let send = |peer: &mut Peer| next.iter().for_each(|sql| peer.execute(1, sql));
+    if !waits {
+        send(&mut peer);
+    }
+    peer.socket.complete(key, Err(Code::Unavailable.error("no")));
+    peer.drain();
+    if waits {
+        send(&mut peer);
+    }
+    peer.answer_all();
+    peer.replies.pop().unwrap()["type"] == "response_ok"
+}
+
+#[test]
+fn what_follows_a_refused_begin_does_not_run_by_itself() {
+    let execute = |sql| json!({"type": "execute", "stream_id": 1, "stmt": {"sql": sql}});
+    let script = |sql| json!({"type": "sequence", "stream_id": 1, "sql": sql});
+    let batch = |last| {
+        let last = json!({"stmt": {"sql": last}, "condition": {"type": "ok", "step": 0}});
+        let steps = json!([{"stmt": {"sql": "BEGIN"}}, last]);
+        json!({"type": "batch", "stream_id": 1, "batch": {"steps": steps}})
+    };
+    for waits in [false, true] {
+        let runs = |refused: &Json, next: &[&str]| {
+            runs_after_refusal(Socket::default(), refused.clone(), next, waits)
+        };
+        for opening in [
+            execute("/* a */ begin immediate"),
+            execute("SAVEPOINT a"),
+            script("SELECT 1; BEGIN; SAVEPOINT a; ROLLBACK TO a"),
+            batch("write"),
+            batch("ROLLBACK"),
+        ] {
+            for next in [&["write"][..], &["SAVEPOINT b", "write"], &["write", "COMMIT"]] {
+                assert!(!runs(&opening, next), "{opening} {next:?}");
+            }
+            for next in ["BEGIN", "ROLLBACK", "COMMIT"] {
+                assert!(runs(&opening, &["write", next, "write"]), "{opening} {next}");
+            }
+        }
+        for whole in [execute("write"), script("BEGIN; write; END"), batch("COMMIT")] {
+            assert!(runs(&whole, &["write"]), "{whole}");
+        }
+        assert_eq!(
+            runs_after_refusal(Socket::pooled(), execute("BEGIN"), &["write"], waits),
+            waits
+        );
+    }
+}
+
 #[test]
 fn a_commit_stays_unknown_until_the_home_has_answered() {
     let mut peer = Peer::greeted();

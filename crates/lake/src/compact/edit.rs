@@ -352,6 +352,13 @@ impl Revision {
         self.manifest.replaced.extend(ids.map(|id| Replaced { id, kind, due }));
     }
 
+    /// With their spares. The sweep finds any that this misses.
+    fn discard_shared(&mut self, ids: Vec<ObjectId>) {
+        let spares = ids.iter().filter(|id| id.may_have_spare(self.now)).map(|id| id.spare());
+        let spares = Vec::from_iter(spares);
+        self.discard(ids.into_iter().chain(spares), Kind::Parquet, self.grace);
+    }
+
     /// The manifest that this one starts as a copy of.
     fn discard_manifest(&mut self, id: Option<ObjectId>) {
         match id.filter(|_| self.manifest.listed().count() > MOST_REPLACED) {
@@ -377,7 +384,7 @@ impl Revision {
         layers.retain(|layer| !layer.is_empty());
         // Only a lane's mark can say that the layers are clean, so there must be a lane.
         self.manifest.lanes.entry(Lane::Log).or_default();
-        self.discard(replaced.keys().copied(), Kind::Parquet, self.grace);
+        self.discard_shared(replaced.keys().copied().collect());
         true
     }
 
@@ -391,10 +398,11 @@ impl Revision {
             self.manifest.lanes.entry(*lane).or_default().runs.push(run.clone());
         }
         let taken = self.manifest.layers.split_off(edit.kept).into_iter().flatten();
-        let quiet = taken.chain(self.manifest.quiet.take()).map(|mixed| mixed.file.id);
+        let quiet = taken.chain(self.manifest.quiet.take()).map(|mixed| mixed.file.id).collect();
         self.manifest.layers.extend((!edit.layer.is_empty()).then(|| edit.layer.clone()));
         self.taken_to = edit.taken_to;
-        self.discard(edit.replaced_fresh.iter().copied().chain(quiet), Kind::Parquet, self.grace);
+        self.discard(edit.replaced_fresh.iter().copied(), Kind::Parquet, self.grace);
+        self.discard_shared(quiet);
         let pages = state.pages.iter().filter(|page| page.span.last <= edit.taken_to);
         self.discard(pages.map(|page| page.id), Kind::Manifest, self.grace);
         true

@@ -7,7 +7,7 @@
 
 use super::run_writer::span_of;
 use crate::Lake;
-use crate::files::{Columns, FileWriter, raw_bytes};
+use crate::files::{Columns, Effort, FileWriter, raw_bytes};
 use crate::manifest::{File, Kind, Lane, Mixed, ObjectId, ShardManifest, Span};
 use crate::objects::Outcome;
 use crate::read::plan::{Form, Source};
@@ -25,6 +25,9 @@ const LAYER_BYTES: u64 = 32 << 20;
 /// Only runs expire, so rows wait for no more than this fraction of the retention.
 const WAIT_DIVISOR: u32 = 32;
 const LEAST_WAIT: Duration = Duration::from_secs(2 * 60);
+/// While writes go on, a layer is written again within about the age of its rows. Until they are this old,
+/// its CPU costs more than its bytes.
+const YOUNG: Duration = Duration::from_secs(2 * 60);
 
 fn bytes_of(files: &[Mixed]) -> u64 {
     files.iter().map(|mixed| mixed.raw_bytes).sum()
@@ -146,19 +149,22 @@ impl Lake {
     ) -> Outcome<Mixed> {
         let id = self.new_id();
         let id = ObjectId { born: id.born.plus(time), ..id };
-        let (mut writer, mut spans) = (FileWriter::shared(id), Vec::new());
-        for batch in batches {
+        let own = |batch: &RecordBatch| {
             let keep = BooleanArray::from_iter(batch.lanes().map(|lane| lanes.contains(&lane)));
-            let batch =
-                arrow::compute::filter_record_batch(batch, &keep).expect("a flag for each row");
-            spans.extend(span_of(&batch));
-            writer.write(&batch);
-        }
-        let span = spans.into_iter().reduce(Span::join).expect("a quiet lane has rows");
+            arrow::compute::filter_record_batch(batch, &keep).expect("a flag for each row")
+        };
+        let batches = Vec::from_iter(batches.iter().map(own));
+        let span = batches.iter().filter_map(span_of).reduce(Span::join);
+        let span = span.expect("a quiet lane has rows");
+        let is_young = self.now().since(span.earliest) < YOUNG;
+        let mut writer =
+            FileWriter::shared(id, if is_young { Effort::Quick } else { Effort::Thorough });
+        batches.iter().for_each(|batch| writer.write(batch));
         let raw_bytes = writer.raw_bytes();
         let (file, bytes) = writer.finish();
         let bytes = crate::parity::with_parity(bytes, self.objects.latest().version);
-        self.put_file(shard, file.id, bytes).await?;
+        self.put_file(shard, file.id, bytes.clone()).await?;
+        self.objects.cache.originals.keep(&file, &bytes);
         // However many they are, as they say which lanes must stay.
         Ok(Mixed { lanes: Vec::from_iter(lanes), ..Mixed::new(file, span, [].into(), raw_bytes) })
     }

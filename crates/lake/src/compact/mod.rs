@@ -28,6 +28,7 @@ mod returned;
 mod run_writer;
 mod scrub;
 mod shred;
+pub(crate) mod spares;
 mod steps;
 mod sweep;
 mod unoffered;
@@ -90,6 +91,8 @@ struct ShardJobs {
     lanes: tokio::sync::Mutex<()>,
     edit: tokio::sync::Mutex<()>,
     purge: tokio::sync::Mutex<purge::Clean>,
+    /// The shared files that are known to have spares, each with the last recovery, which may have lost those.
+    spared: tokio::sync::Mutex<FxHashSet<(ObjectId, Timestamp)>>,
     long: Mutex<BTreeMap<Lane, Arc<tokio::sync::Mutex<()>>>>,
     /// The replaced objects that are gone, and that the next manifest needn't list.
     deleted: Mutex<Arc<FxHashSet<ObjectId>>>,
@@ -133,6 +136,7 @@ enum Chore {
     Shred(ShardId),
     Lanes(ShardId),
     Purge(ShardId),
+    Spare(ShardId),
     SweepShard(ShardId),
     Delete(ShardId),
     Horizon,
@@ -143,8 +147,9 @@ enum Chore {
 }
 
 impl Chore {
-    fn of_shard(shard: ShardId) -> [Self; 5] {
-        [Self::Shred, Self::Lanes, Self::Purge, Self::SweepShard, Self::Delete].map(|it| it(shard))
+    fn of_shard(shard: ShardId) -> [Self; 6] {
+        [Self::Shred, Self::Lanes, Self::Purge, Self::Spare, Self::SweepShard, Self::Delete]
+            .map(|it| it(shard))
     }
 
     fn rest(self, head: &Head, erase_time: Duration) -> Duration {
@@ -161,6 +166,7 @@ impl Chore {
             }
             Self::Erasures => (erase_time / 1000).min(60 * LOOK_TIME),
             Self::Purge(_) => (erase_time / 1000).min(3 * LOOK_TIME),
+            Self::Spare(_) => 10 * LOOK_TIME,
             Self::Delete(_) | Self::RecheckDamage => 3 * LOOK_TIME,
             _ => LOOK_TIME,
         }
@@ -253,6 +259,7 @@ impl Lake {
             }
             Chore::Lanes(shard) => while is_mine(shard) && self.tend_lanes(shard, false).await? {},
             Chore::Purge(shard) => while is_mine(shard) && self.purge_next(shard).await? {},
+            Chore::Spare(shard) => self.make_spares(shard).await?,
             Chore::Erasures => self.tend_erasures().await?,
             Chore::SweepShard(shard) => {
                 self.sweep_shard(shard).await?;

@@ -79,9 +79,14 @@ impl Lake {
         };
         let raw_bytes = all().map(|mixed| mixed.raw_bytes).sum::<u64>();
         let room = (&self.compactor.shredders, raw_bytes.min(JOB_BYTES));
+        let left = manifest.layers[..kept].iter().map(Vec::len).sum::<usize>();
         let job = self.clone().shred_files(head, shard, (manifest, kept), fresh, forced);
         let edit = self.on_one_of(room, job).await?;
-        self.commit_edit(shard, Edit::Shred(edit)).await.map(|_| true)
+        let taken = [&edit.replaced_fresh[..], &edit.shared[left..]].concat();
+        if self.commit_edit(shard, Edit::Shred(edit)).await? {
+            self.objects.cache.originals.forget(taken);
+        }
+        Ok(true)
     }
 
     /// Under a very short retention, the newest shredded snapshot must still be a retained one.

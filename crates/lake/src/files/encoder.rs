@@ -83,7 +83,7 @@ fn encode(
 }
 
 /// The same values, without much else of the buffers that they came from.
-fn alone(array: &ArrayRef) -> ArrayRef {
+pub(crate) fn alone(array: &ArrayRef) -> ArrayRef {
     let is_alone =
         |it: &ArrayRef| it.get_buffer_memory_size() <= 2 * column_bytes(it) + SPARE_BYTES;
     if is_alone(array) {

@@ -16,10 +16,10 @@ mod writer;
 
 pub use appendix::{Lacking, Suffixes};
 pub use earlier::is_containing_panics;
-pub(crate) use encoder::raw_bytes;
+pub(crate) use encoder::{alone, raw_bytes};
 pub use fresh::is_wide;
 pub(crate) use fresh::{bundle, encode_fresh, encode_part};
-pub(crate) use reader::{OpenFile, start_of};
+pub(crate) use reader::{Fetched, OpenFile, start_of};
 pub(crate) use writer::{Effort, FileWriter, GROUP_RAW_BYTES, Style};
 
 use crate::layout::Envelope;

@@ -3,7 +3,7 @@
 use super::appendix::{renamed, schema_with, with_derived};
 use super::served::unless_gone;
 use super::shred::{fill_defaults, shred};
-use super::{FileWriter, Style, Suffixes, conform, slices};
+use super::{FileWriter, OpenFile, Style, Suffixes, conform, slices};
 use crate::layout::{self, Derived, Envelope};
 use crate::read::source::{SourceReader, Values, Want};
 use crate::{Lake, Picked, Scan};
@@ -34,10 +34,13 @@ impl Lake {
                 SourceReader::new(Arc::new(want.clone()), encoded.clone(), file.source.clone());
             for (group, rows) in file.row_groups.iter().enumerate() {
                 let keep = file.keep.slice(rows.start, rows.len());
-                let Some(batch) = unless_gone(reader.picked(&self.objects, group, keep).await)?
-                else {
-                    return Ok(None);
+                let read = async {
+                    let open = OpenFile::open(&self.objects, file.shard, file.file(), true).await?;
+                    let fetched = open.fetch(&self.objects, group, |id| reader.reads(id)).await?;
+                    let decoded = fetched.decode(&want.target.databases, Some(&keep))?;
+                    Ok(decoded.and_then(|(_, batch)| reader.shape(reader.stamp(batch), None)))
                 };
+                let Some(batch) = unless_gone(read.await)? else { return Ok(None) };
                 for piece in batch.into_iter().flat_map(|it| slices(it, schema.fields().len())) {
                     let typed = shred(&renamed(&piece, suffixes), Some(&shreds));
                     let whole = with_derived(&fill_defaults(&typed, &scan.defaults), derived);

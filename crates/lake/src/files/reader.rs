@@ -10,10 +10,10 @@ use super::words::Words;
 use super::writer::{CHECKSUMS_KEY, FORMAT_KEY, MAGIC, WHOLE_FILE_BYTES, WORDS_KEY};
 use super::writer::{PACKED_FORMAT, PLAIN_FORMAT, SIGNED_FORMAT};
 use crate::ValueRange;
-use crate::cache::CacheKey;
+use crate::cache::{CacheKey, Digest};
 use crate::damage::Piece;
 use crate::layout::{Envelope, Shred};
-use crate::manifest::{File, Kind, ObjectId, Tail};
+use crate::manifest::{File, Kind, Lane, ObjectId, Tail};
 use crate::objects::{Fault, Objects, Outcome};
 use crate::read::part::{RowGroup, meet};
 use arrow::array::{BooleanArray, RecordBatch};
@@ -106,6 +106,16 @@ impl OpenFile {
             None => Arc::new(load.await?.0),
         };
         Ok(Self { id: file.id, path: path.clone(), footer, fills_cache })
+    }
+
+    /// It leaves the cache alone, and reads the [original](crate::originals) if this node has that.
+    pub async fn open_to_compact(objects: &Objects, shard: ShardId, file: &File) -> Outcome<Self> {
+        let Some(bytes) = objects.cache.originals.get(file.id) else {
+            return Self::open(objects, shard, file, false).await;
+        };
+        let path = file.id.path(Some(shard), Kind::Parquet);
+        let footer = Footer::parse(&bytes, true, file).map_err(|e| Fault::unreadable(&path, e))?;
+        Ok(Self { id: file.id, path, footer: footer.into(), fills_cache: false })
     }
 
     /// Opens an object of so many bytes that no manifest describes, so its tail has no checksum.
@@ -334,21 +344,59 @@ impl OpenFile {
                 None => missing.push(piece),
             }
         }
-        if !missing.is_empty() {
-            let fetched = objects
-                .mended_pieces(&self.path, self.footer.range.clone(), missing.clone())
-                .await?;
-            for (Piece { range, .. }, bytes) in missing.into_iter().zip(fetched) {
-                if self.fills_cache {
-                    // A copy, or the chunk would keep the whole response alive.
-                    let copy = Arc::new(Bytes::copy_from_slice(&bytes));
-                    objects.cache.keep(CacheKey::Chunk(self.id, range.start), copy, bytes.len());
-                }
-                chunks.push((range.start, bytes));
+        for (start, bytes) in self.fetch_uncached(objects, missing).await? {
+            if self.fills_cache {
+                let chunk = Arc::new(bytes.clone());
+                objects.cache.keep(CacheKey::Chunk(self.id, start), chunk, bytes.len());
             }
+            chunks.push((start, bytes));
         }
         chunks.iter_mut().for_each(|(start, _)| *start -= start_of(self.id));
         Ok(Fetched { file: self, group, columns, chunks: Chunks(chunks) })
+    }
+
+    /// From the node's disk, or else from the store. Each comes with its start.
+    async fn fetch_uncached(
+        &self,
+        objects: &Objects,
+        mut pieces: Vec<Piece>,
+    ) -> Outcome<Vec<(u64, Bytes)>> {
+        let is_kept = self.fills_cache && pieces.iter().all(|piece| piece.checksum.is_some());
+        let disk = objects.cache.disk.as_ref().filter(|_| is_kept && !pieces.is_empty());
+        let (disk, mut found) = (disk.map(|it| (it, it.generation())), Vec::new());
+        if let Some((disk, _)) = disk {
+            let mut read = disk.read(self.id, &pieces).await.into_iter();
+            pieces.retain(|piece| {
+                read.next().flatten().map(|bytes| found.push((piece.range.start, bytes))).is_none()
+            });
+        }
+        if pieces.is_empty() {
+            return Ok(found);
+        }
+        let starts = Vec::from_iter(pieces.iter().map(|piece| piece.range.start));
+        let fetched = objects.mended_pieces(&self.path, self.footer.range.clone(), pieces).await?;
+        // Without a copy, a cached chunk would keep the whole response alive.
+        let alone = |it: Bytes| if self.fills_cache { Bytes::copy_from_slice(&it) } else { it };
+        let fetched = Vec::from_iter(starts.into_iter().zip(fetched.into_iter().map(alone)));
+        disk.inspect(|(disk, generation)| disk.keep(*generation, self.id, fetched.clone()));
+        found.extend(fetched);
+        Ok(found)
+    }
+
+    pub fn key_of(&self, group: usize, digest: Digest) -> CacheKey {
+        CacheKey::Digest(self.id, group, digest)
+    }
+
+    /// Whether a row group of a mixed file has rows of one of the lake's own tables.
+    pub async fn holds(&self, objects: &Objects, group: usize, table: TableId) -> Outcome<bool> {
+        let load = async {
+            let is_table = |id| id == Envelope::Table.field_id();
+            let fetched = self.clone().fetch(objects, group, is_table).await?;
+            let rows = fetched.decode(&crate::ALL_DATABASES, None)?;
+            Ok((rows.is_some_and(|(_, rows)| rows.tables().contains(&table.0)), 0))
+        };
+        let key = self.key_of(group, Digest::Holds(Lane::of(None, table)));
+        Ok(*objects.cache.get_or_load(key, load).await?)
     }
 }
 

@@ -82,8 +82,9 @@ impl FileWriter {
         Self::new(id, layout::schema(&Envelope::ALL, &[]), Style::Mixed, MIXED_GROUP_ROWS)
     }
 
-    pub fn shared(id: ObjectId) -> Self {
-        Self::new(id, layout::schema(&Envelope::ALL, &[]), Style::Shared, MIXED_GROUP_ROWS)
+    pub fn shared(id: ObjectId, effort: Effort) -> Self {
+        let schema = layout::schema(&Envelope::ALL, &[]);
+        Self::with_effort(id, schema, (Style::Shared, effort), MIXED_GROUP_ROWS)
     }
 
     pub fn new(id: ObjectId, schema: SchemaRef, style: Style, group_rows: usize) -> Self {
@@ -211,10 +212,10 @@ pub(super) fn properties(schema: &Schema, style: Style, effort: Effort) -> Write
     let (compression, page_rows) = match (style, effort) {
         (Style::Mixed, _) => (Compression::LZ4_RAW, PAGE_ROWS),
         // Whole rows compress worse than columns do, and this makes up for it.
-        (Style::Shared, _) => (zstd(5), PAGE_ROWS),
+        (Style::Shared, Effort::Thorough) => (zstd(5), PAGE_ROWS),
         (_, Effort::Thorough) => (zstd(9), 4 * PAGE_ROWS),
         (Style::Packed, Effort::Quick) => (zstd(1), 4 * PAGE_ROWS),
-        (Style::Plain, Effort::Quick) => (zstd(1), PAGE_ROWS),
+        (Style::Plain | Style::Shared, Effort::Quick) => (zstd(1), PAGE_ROWS),
     };
     let mut properties = WriterProperties::builder()
         .set_compression(compression)

@@ -1,8 +1,8 @@
 //! Confirms a shipment's records only if they are the very ones that the lake holds.
 //!
 //! Records are chained, so the last one that a shipment has at or below a database's watermark
-//! speaks for all before it. That is nearly always the watermark itself, or was taken in the same
-//! round. Any other is looked up in the database's log.
+//! speaks for all before it. That is nearly always the watermark itself, or was taken in one of the
+//! [last rounds](super::recent). Any other is looked up in the database's log.
 
 use tidewater_model::lineage::{Link, Rift};
 use tidewater_model::planted::planted;
@@ -60,14 +60,14 @@ impl Claim {
     }
 }
 
-/// `claims` are one database's, in order. `taken` finds a record of the round that has just ended.
-pub(super) fn find(claims: &[Claim], last: Link, taken: impl Fn(Lsn) -> Option<Link>) -> Finding {
+/// `claims` are one database's, in order. `taken` finds the record that was lately taken in a link's place.
+pub(super) fn find(claims: &[Claim], last: Link, taken: impl Fn(Link) -> Option<Link>) -> Finding {
     let watermark = last.position.lsn;
     let (held, later) = claims.split_at(claims.partition_point(|claim| claim.lsn() <= watermark));
     match (held.last(), later.first()) {
         _ if planted("trust-the-lsn") => Finding::Held(watermark),
         (_, Some(next)) if next.parts_from(last) => Finding::Doubt(*next),
-        (Some(claim), _) if claim.is(last) || taken(claim.lsn()).is_some_and(|it| claim.is(it)) => {
+        (Some(claim), _) if claim.is(last) || taken(claim.link).is_some_and(|it| claim.is(it)) => {
             Finding::Held(claim.lsn())
         }
         (Some(claim), _) => Finding::Doubt(*claim),

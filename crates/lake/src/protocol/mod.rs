@@ -13,6 +13,7 @@ mod fold;
 mod ingester;
 mod messages;
 mod puts;
+mod recent;
 mod round;
 mod store_check;
 mod trials;

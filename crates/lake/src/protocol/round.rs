@@ -1,6 +1,7 @@
 //! One round of ingest: the shipments that it answers, and the files that it makes of them.
 
 use super::claims::{self, Claim, Finding};
+use super::recent::{self, Recent};
 use super::{Batch, Bulletin, Checkpoint, Offer, Output, ShardNews, Taken, Written};
 use crate::StoredPart;
 use crate::manifest::ObjectId;
@@ -12,7 +13,7 @@ use tidewater_model::lineage::{Heard, Link, Rift, Sender};
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::{Receipt, Shipment};
-use tidewater_model::{AppId, DbId, Lsn, NodeId, ShardId, SnapshotId, Version};
+use tidewater_model::{AppId, DbId, NodeId, ShardId, SnapshotId, Version};
 
 /// Shards share an object up to this much of records. Larger puts are quicker side by side.
 const BUNDLE_BYTES: usize = 8 << 20;
@@ -24,12 +25,14 @@ pub(super) struct Shard {
     databases: FxHashMap<DbId, (Link, Arc<str>)>,
     /// Nothing follows a delete, not even from a home that was written off and runs again.
     deleted: FxHashSet<DbId>,
+    recent: Recent,
 }
 
 impl From<Checkpoint> for Shard {
     fn from(Checkpoint { snapshot, mark, databases, deleted }: Checkpoint) -> Self {
         let databases = databases.into_iter().map(|(db, at, name)| (db, (at, name))).collect();
-        Self { snapshot, mark, databases, deleted: deleted.into_iter().collect() }
+        let (deleted, recent) = (deleted.into_iter().collect(), Recent::default());
+        Self { snapshot, mark, databases, deleted, recent }
     }
 }
 
@@ -188,7 +191,7 @@ impl<Caller> Round<Caller> {
         shards: &mut BTreeMap<ShardId, Option<Shard>>,
         out: &mut Vec<Output<Caller>>,
     ) {
-        let mut taken = BTreeMap::new();
+        let most_recent = recent::MOST_RECORDS / shards.len().max(1);
         for (id, flush) in self.flushes {
             let committed = bulletin.shard(id).is_some_and(|news| news.mark == Some(flush.id));
             if let Some(Some(shard)) = shards.get_mut(&id)
@@ -197,18 +200,14 @@ impl<Caller> Round<Caller> {
                 (shard.snapshot, shard.mark) = (bulletin.snapshot, Some(flush.id));
                 shard.databases.extend(flush.advanced);
                 shard.deleted.extend(flush.deleted);
-                taken.insert(id, flush.taken);
+                shard.recent.add(flush.taken, most_recent);
             }
         }
         let find = |claims: &[Claim]| {
             let (db, id) = (claims[0].db, bulletin.shard_of(claims[0].db).0);
-            let last = shards.get(&id)?.as_ref()?.databases.get(&db).map(|known| known.0);
-            let taken = |lsn: Lsn| {
-                let taken = taken.get(&id)?;
-                let at = taken.binary_search_by_key(&(db, lsn), |it| (it.0, it.1.position.lsn));
-                Some(taken[at.ok()?].1)
-            };
-            Some((db, claims::find(claims, last.unwrap_or_default(), taken)))
+            let shard = shards.get(&id)?.as_ref()?;
+            let last = shard.databases.get(&db).map(|known| known.0).unwrap_or_default();
+            Some((db, claims::find(claims, last, |link| shard.recent.in_place_of(db, link))))
         };
         // The committer leaves out all of an offer that has a sender with a rift.
         let was_left_out = self.offer.senders.iter().any(|it| bulletin.rift(Some(it)).is_some());

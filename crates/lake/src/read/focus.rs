@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use tidewater_model::record::Cause;
+use tidewater_model::updates::Since;
 use tidewater_model::{DbId, ShardId, SnapshotId};
 
 /// The default skips nothing.
@@ -23,6 +25,9 @@ pub struct Focus {
     /// The caller drops every row that isn't in one range of each list, so any such may be missing.
     #[serde(default)]
     pub values: Arc<[Vec<ValueRange>]>,
+    /// The caller drops every change that has none of these causes, so any such may be missing or wrong.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub causes: Option<Since<4, Vec<Cause>>>,
 }
 
 impl Focus {
@@ -44,6 +49,10 @@ impl Focus {
     pub(crate) fn extent(&self) -> Option<RangeInclusive<DbId>> {
         let all = self.databases.as_ref()?;
         Some(*all.first()?..=*all.last()?)
+    }
+
+    pub(super) fn wants(&self, cause: Option<Cause>) -> bool {
+        self.causes.as_ref().is_none_or(|all| cause.is_some_and(|it| all.contains(&it)))
     }
 
     pub fn has_any(&self, range: &RangeInclusive<DbId>) -> bool {

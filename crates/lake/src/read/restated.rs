@@ -189,7 +189,8 @@ impl Lake {
                     event => *event == Event::Upgrade,
                 };
                 let span = Span::at(record.snapshot, record.time);
-                let is_wanted = scan.focus.changes_until.is_none_or(|until| span.touches(until));
+                let is_wanted = scan.focus.changes_until.is_none_or(|until| span.touches(until))
+                    && scan.focus.wants(record.cause);
                 if may_rise && is_wanted && record.version >= *first {
                     found.entry(DbId(batch.databases()[row])).or_insert(record.snapshot);
                 }

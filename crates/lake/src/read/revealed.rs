@@ -59,7 +59,10 @@ impl Lake {
     pub(super) fn revealed(&self, scan: Scan) -> Batches {
         let (lake, schema) = (self.clone(), scan.schema());
         let batches = stream::once(async move {
-            let occasions = lake.occasions_within(scan.app, scan.rows, scan.cut).await?;
+            let occasions = match scan.focus.wants(Some(Cause::Upgrade)) {
+                true => lake.occasions_within(scan.app, scan.rows, scan.cut).await?,
+                false => Vec::new(),
+            };
             let of_one = move |occasion| {
                 let (lake, scan) = (lake.clone(), scan.clone());
                 async move { lake.revealed_by(&scan, occasion).await }

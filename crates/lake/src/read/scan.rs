@@ -6,13 +6,13 @@
 use super::merge::{Ended, merge};
 use super::newest::{Kept, mark_live};
 use super::plan::{Form, Source, Target};
-use super::source::{Batches, ORIGIN, Purpose, SourceReader, Values, Want};
+use super::source::{Batches, ORIGIN, Purpose, Values, Want};
 use super::{Cut, Picked, Rows, Scan};
 use crate::Lake;
 use crate::files::{Columns, OpenFile, conform, log};
 use crate::layout::Envelope;
 use crate::manifest::{File, Head, Kind, Lane};
-use crate::objects::{Fault, Missed, Objects, Outcome};
+use crate::objects::{Missed, Objects, Outcome};
 use arrow::array::{Array, AsArray, BooleanBufferBuilder, RecordBatch};
 use arrow::datatypes::{UInt32Type, UInt64Type};
 use futures::stream::{self, BoxStream};
@@ -122,27 +122,6 @@ impl Lake {
             pick(&self.objects, &head, want).await
         };
         Ok(self.objects.planned(scan.cut.snapshot, pick).await?)
-    }
-
-    /// The picked rows of one row group, in the scan's schema. `None` if the file has been
-    /// compacted away: then pick again, and read the whole scan anew.
-    pub async fn read_picked(
-        &self,
-        scan: &Scan,
-        picked: &Picked,
-        row_group: usize,
-    ) -> Result<Option<Vec<RecordBatch>>> {
-        let rows = &picked.row_groups[row_group];
-        let keep = picked.keep.slice(rows.start, rows.len());
-        if keep.count_set_bits() == 0 {
-            return Ok(Some(Vec::new()));
-        }
-        let reader = SourceReader::new(Arc::new(scan.want()), scan.schema(), picked.source.clone());
-        match reader.picked(&self.objects, row_group, keep).await {
-            Ok(batch) => Ok(Some(batch.into_iter().collect())),
-            Err(Fault::Gone(_)) => Ok(self.objects.newest().await.map(|_| None)?),
-            Err(fault) => Err(fault.into()),
-        }
     }
 
     /// The ids of a shard's databases that had any of these names by the cut, deleted ones included.
@@ -342,6 +321,7 @@ pub(super) async fn pick(objects: &Arc<Objects>, head: &Head, want: &Want) -> Ou
             bytes: file.bytes,
             keep: keep.finish(),
             row_groups: open.group_rows().collect(),
+            databases: (0..open.group_rows().count()).map(|it| open.databases(it)).collect(),
             shredded,
             source: Source {
                 files: vec![File::clone(file)],

@@ -136,9 +136,9 @@ impl Want {
 
 /// Reads one source for one [`Want`].
 pub(crate) struct SourceReader {
-    want: Arc<Want>,
+    pub want: Arc<Want>,
     schema: SchemaRef,
-    source: Source,
+    pub source: Source,
     /// The defaults that the files lack.
     defaults: Vec<AddedDefault>,
     /// Whether the files have rows of other shards.
@@ -165,7 +165,7 @@ impl SourceReader {
         Self { want, schema, source, defaults, filters_shard }
     }
 
-    fn is_mixed(&self) -> bool {
+    pub fn is_mixed(&self) -> bool {
         !matches!(self.source.form, Form::Run(_))
     }
 
@@ -179,6 +179,41 @@ impl SourceReader {
             Lane::Log if self.filters_lane() => Some(Lane::LOG_TABLE),
             _ => self.want.own_table,
         }
+    }
+
+    /// The table of a lane that every scan asks for, and that few mixed files have.
+    fn rare_table(&self) -> Option<TableId> {
+        match self.want.target.lane {
+            Lane::Created if self.filters_lane() => Some(Lane::CREATED_TABLE),
+            Lane::Deleted if self.filters_lane() => Some(Lane::DELETED_TABLE),
+            _ => None,
+        }
+    }
+
+    /// Whether it wants all of the lane's changes of the databases that it wants.
+    pub fn takes_whole_lane(&self) -> bool {
+        let Want { own_table, rowids, app, .. } = &*self.want;
+        (own_table.is_none() && rowids.is_none() && app.is_none())
+            && !(self.filters_snapshot() || self.filters_time() || self.filters_lsn())
+    }
+
+    /// Equal for readers that make the same rows of the same file, of typed values.
+    pub fn describe_columns(&self) -> Vec<u8> {
+        let Want { target, envelope, .. } = &*self.want;
+        let all = (target.lane, envelope, self.want.shreds(), &self.defaults, self.source.span);
+        postcard::to_stdvec(&all).expect("writing to memory can't fail")
+    }
+
+    /// The row groups of one of its files that may have wanted rows, each with its first row.
+    pub fn groups_of(&self, open: &OpenFile) -> Vec<(usize, usize)> {
+        let (Want { target, focus, rowids, .. }, table) = (&*self.want, self.only_table());
+        let groups = open.group_rows().enumerate().filter(|(group, _)| {
+            open.may_hold(*group, &target.databases)
+                && focus.has_any(&open.databases(*group))
+                && table.is_none_or(|table| open.may_hold_table(*group, table))
+                && rowids.as_ref().is_none_or(|rowids| open.may_hold_any(*group, rowids))
+        });
+        groups.map(|(group, rows)| (group, rows.start)).collect()
     }
 
     fn filters_snapshot(&self) -> bool {
@@ -196,7 +231,7 @@ impl SourceReader {
         cut.lsn.is_some() && self.source.span.last > cut.last_unsplit()
     }
 
-    fn reads(&self, field_id: i32) -> bool {
+    pub fn reads(&self, field_id: i32) -> bool {
         let Some(column) = Envelope::from_field_id(field_id) else {
             let is_wanted = |shred: Shred| match &self.want.values {
                 Values::Typed(shreds, _) => shreds.contains(&shred),
@@ -229,26 +264,27 @@ impl SourceReader {
         let groups = files.map(move |file| {
             let (objects, reader) = (opener.clone(), opening.clone());
             async move {
-                let Target { shard, databases, .. } = &reader.want.target;
-                let open = match OpenFile::open(&objects, *shard, &file, fills_cache).await {
+                let shard = reader.want.target.shard;
+                let open = match fills_cache {
+                    true => OpenFile::open(&objects, shard, &file, true).await,
+                    false => OpenFile::open_to_compact(&objects, shard, &file).await,
+                };
+                let open = match open {
                     Err(Fault::Gone(_)) if planted("skip-missing-file") => None,
                     open => Some(open?),
                 };
-                let table = reader.only_table();
-                let groups = open.iter().flat_map(|open| {
-                    let groups = open.group_rows().enumerate();
-                    let groups = groups.filter(|(group, _)| {
-                        let rowids = reader.want.rowids.as_deref();
-                        open.may_hold(*group, databases)
-                            && reader.want.focus.has_any(&open.databases(*group))
-                            && table.is_none_or(|table| open.may_hold_table(*group, table))
-                            && rowids.is_none_or(|rowids| open.may_hold_any(*group, rowids))
-                    });
-                    groups.map(|(group, rows)| {
-                        Ok((open.clone(), file.id.file_key(), group, rows.start))
-                    })
-                });
-                Outcome::Ok(stream::iter(groups.collect::<Vec<Outcome<_>>>()))
+                let mut groups = Vec::<Outcome<_>>::new();
+                if let Some(open) = open {
+                    let rare =
+                        reader.rare_table().filter(|_| fills_cache && open.whole_file().is_some());
+                    for (group, first) in reader.groups_of(&open) {
+                        match rare {
+                            Some(table) if !open.holds(&objects, group, table).await? => {}
+                            _ => groups.push(Ok((open.clone(), file.id.file_key(), group, first))),
+                        }
+                    }
+                }
+                Outcome::Ok(stream::iter(groups))
             }
         });
         let fetching = reader.clone();
@@ -280,29 +316,12 @@ impl SourceReader {
     }
 
     /// Whether a row group may have a row with the values that the caller wants.
-    fn may_have_values(&self, open: &OpenFile, group: usize) -> bool {
+    pub fn may_have_values(&self, open: &OpenFile, group: usize) -> bool {
         let may_hold = |range: &ValueRange| {
             self.defaults.iter().any(|default| default.shred == range.shred)
                 || open.may_hold_values(group, range)
         };
         self.want.focus.values.iter().all(|ranges| ranges.iter().any(may_hold))
-    }
-
-    /// The rows of one row group of the source's only file, for which `keep` is set.
-    pub async fn picked(
-        &self,
-        objects: &Objects,
-        group: usize,
-        keep: BooleanBuffer,
-    ) -> Outcome<Option<RecordBatch>> {
-        let Target { shard, databases, .. } = &self.want.target;
-        let open = OpenFile::open(objects, *shard, &self.source.files[0], true).await?;
-        if !self.may_have_values(&open, group) {
-            return Ok(None);
-        }
-        let fetched = open.fetch(objects, group, |id| self.reads(id)).await?;
-        let decoded = fetched.decode(databases, Some(&keep))?;
-        Ok(decoded.and_then(|(_, batch)| self.shape(self.stamp(batch), None)))
     }
 
     fn wanted(&self, batch: RecordBatch, file_key: u64, first_row: usize) -> Option<RecordBatch> {
@@ -314,12 +333,12 @@ impl SourceReader {
             let field = |name: &str| Arc::new(Field::new(name, DataType::UInt64, false));
             batch = shred::replace(&batch, origin.map(|(name, c)| (field(name), Arc::new(c) as _)));
         }
-        let keep = self.wanted_rows(&batch);
+        let keep = both(self.wanted_databases(batch.databases()), self.wanted_changes(&batch));
         self.shape(batch, keep)
     }
 
     /// Gives a fresh file's rows their snapshot, and a part's their time too.
-    fn stamp(&self, mut batch: RecordBatch) -> RecordBatch {
+    pub fn stamp(&self, mut batch: RecordBatch) -> RecordBatch {
         if self.source.form == Form::Parts && self.reads(Envelope::Time.field_id()) {
             let times =
                 TimestampMicrosecondArray::from_value(self.source.span.latest.0, batch.num_rows());
@@ -339,7 +358,11 @@ impl SourceReader {
     }
 
     /// `None` if no row is kept.
-    fn shape(&self, mut batch: RecordBatch, keep: Option<BooleanBuffer>) -> Option<RecordBatch> {
+    pub fn shape(
+        &self,
+        mut batch: RecordBatch,
+        keep: Option<BooleanBuffer>,
+    ) -> Option<RecordBatch> {
         if let Some(keep) = keep {
             batch = arrow::compute::filter_record_batch(&batch, &BooleanArray::from(keep))
                 .expect("one flag for each row");
@@ -362,28 +385,40 @@ impl SourceReader {
         Some(conform(&batch, &self.schema))
     }
 
-    /// `None` if all are.
-    fn wanted_rows(&self, batch: &RecordBatch) -> Option<BooleanBuffer> {
-        let Target { shard, lane, cut, rows, .. } = &self.want.target;
+    /// A flag for each id, or `None` if all are wanted. It leaves the target's range to the caller.
+    pub fn wanted_databases(&self, databases: &[u64]) -> Option<BooleanBuffer> {
+        let shard = self.want.target.shard;
+        let counts = |db| shard.holds(db) && self.source.heir.is_none_or(|heir| heir.holds(db));
+        let masks = [
+            self.filters_shard.then(|| {
+                BooleanBuffer::collect_bool(databases.len(), |row| counts(DbId(databases[row])))
+            }),
+            self.want.focus.databases.as_ref().map(|wanted| {
+                let stretches = databases.chunk_by(u64::eq);
+                stretches.flat_map(|it| repeat_n(wanted.contains(&DbId(it[0])), it.len())).collect()
+            }),
+            (self.want.hidden.as_ref().map(|hidden| hidden.kept_of(databases)))
+                .filter(|kept| kept.count_set_bits() < kept.len()),
+        ];
+        masks.into_iter().fold(None, both)
+    }
+
+    /// `None` if the file has no other lane.
+    pub fn rows_of_lane(&self, batch: &RecordBatch) -> Option<BooleanBuffer> {
+        self.filters_lane().then(|| batch.lanes().map(|of| of == self.want.target.lane).collect())
+    }
+
+    /// The rows that are wanted if their databases are, or `None` if all are.
+    pub fn wanted_changes(&self, batch: &RecordBatch) -> Option<BooleanBuffer> {
+        let Target { cut, rows, .. } = &self.want.target;
         let (after_snapshot, after_time) = rows.bounds();
         let between = |values: &[i64], after: i64, to: i64| {
             BooleanBuffer::collect_bool(values.len(), |row| {
                 after < values[row] && values[row] <= to
             })
         };
-        let counts = |db| shard.holds(db) && self.source.heir.is_none_or(|heir| heir.holds(db));
         let masks = [
-            self.filters_shard.then(|| {
-                let databases = batch.databases();
-                BooleanBuffer::collect_bool(databases.len(), |row| counts(DbId(databases[row])))
-            }),
-            self.want.focus.databases.as_ref().map(|wanted| {
-                let stretches = batch.databases().chunk_by(u64::eq);
-                stretches.flat_map(|it| repeat_n(wanted.contains(&DbId(it[0])), it.len())).collect()
-            }),
-            (self.want.hidden.as_ref().map(|hidden| hidden.kept_of(batch.databases())))
-                .filter(|kept| kept.count_set_bits() < kept.len()),
-            self.filters_lane().then(|| batch.lanes().map(|of| of == *lane).collect()),
+            self.rows_of_lane(batch),
             self.want.own_table.map(|table| batch.tables().iter().map(|t| *t == table.0).collect()),
             self.want.rowids.as_ref().map(|wanted| {
                 let rowids = batch.longs(Envelope::Rowid).iter();
@@ -402,6 +437,11 @@ impl SourceReader {
             (cut.lsn.filter(|_| self.filters_lsn()))
                 .map(|lsn| between(batch.longs(Envelope::Lsn), 0, lsn.0 as i64)),
         ];
-        masks.into_iter().flatten().reduce(|a, b| &a & &b)
+        masks.into_iter().fold(None, both)
     }
+}
+
+/// `None` stands for all rows.
+fn both(a: Option<BooleanBuffer>, b: Option<BooleanBuffer>) -> Option<BooleanBuffer> {
+    a.into_iter().chain(b).reduce(|a, b| &a & &b)
 }

@@ -153,6 +153,8 @@ pub struct Picked {
     pub keep: BooleanBuffer,
     /// The row numbers of each row group: the units in which the file is best read.
     pub row_groups: Vec<Range<usize>>,
+    /// Bounds on each row group's databases.
+    pub databases: Vec<RangeInclusive<DbId>>,
     /// Whether it holds just this table, in plain typed columns. Only then can outside engines read it.
     pub shredded: bool,
     pub defaults: crate::manifest::Defaults,
@@ -164,6 +166,12 @@ impl Picked {
         &self.source.files[0]
     }
 
+    /// How many rows of a row group are picked.
+    pub fn rows_in(&self, row_group: usize) -> usize {
+        let rows = &self.row_groups[row_group];
+        self.keep.slice(rows.start, rows.len()).count_set_bits()
+    }
+
     /// Whether it is one of the files that quiet tables share.
     pub fn is_shared(&self) -> bool {
         self.source.form == super::plan::Form::Quiet
@@ -172,7 +180,9 @@ impl Picked {
     /// About how much memory it takes. For a small file that is far more than its bits.
     pub fn memory_bytes(&self) -> usize {
         const SMALL_PARTS: usize = 256;
-        let lists = self.keep.inner().capacity() + size_of_val(&self.row_groups[..]);
+        let lists = self.keep.inner().capacity()
+            + size_of_val(&self.row_groups[..])
+            + size_of_val(&self.databases[..]);
         size_of::<Self>() + SMALL_PARTS + lists
     }
 }

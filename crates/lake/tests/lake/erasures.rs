@@ -423,6 +423,8 @@ enum When {
     Never,
     BeforeTheDamage,
     AfterTheDamage,
+    /// Before the damage, which spares the file's copy.
+    BesideItsSpare,
 }
 
 /// One database's rows are in a damaged shared file, and the erased one's are in the next layer.
@@ -443,7 +445,7 @@ async fn erase_beside_damage(first_is_erased: When) {
     world.settle(&node).await;
     node.lake.finalize(Spoken::BUILT.newest).await.unwrap();
     pass(&node, &mut world, 1).await;
-    if first_is_erased == When::BeforeTheDamage {
+    if [When::BeforeTheDamage, When::BesideItsSpare].contains(&first_is_erased) {
         erase(&node, &mut world, first).await;
         pass(&node, &mut world, 1).await;
     }
@@ -454,11 +456,21 @@ async fn erase_beside_damage(first_is_erased: When) {
     let snapshot = world.settle(&node).await.snapshot;
     assert!(!traces(&node, &[db]).await.is_empty());
     toggle_damage(&node, &path).await;
+    if first_is_erased == When::BeforeTheDamage {
+        let spare = tidewater_lake::manifest::ObjectId { nonce: !file.nonce, ..file };
+        toggle_damage(&node, &spare.path(Some(ShardId::WHOLE), Kind::Parquet)).await;
+    }
     for db in (first_is_erased == When::AfterTheDamage).then_some(first).into_iter().chain([db]) {
         erase(&node, &mut world, db).await;
         pass(&node, &mut world, 42).await;
     }
     assert!(cleared(&node, &world).await.contains(&db), "the erasure is overdue");
+    if first_is_erased == When::BesideItsSpare {
+        assert!(cleared(&node, &world).await.contains(&first));
+        assert!(node.store.list_all().await.iter().all(|it| it.location != path));
+        assert_eq!(traces(&node, &[first, db]).await, [].into());
+        return check_all(&mut node, &world, &[snapshot]).await;
+    }
     assert_eq!(cleared(&node, &world).await, [db], "the damaged file has the other's rows");
     toggle_damage(&node, &path).await;
     assert_eq!(traces(&node, &[db]).await, [].into());
@@ -481,4 +493,9 @@ fn an_erasure_that_waits_for_its_damaged_file_holds_up_no_later_one() {
 #[test]
 fn a_batch_ends_beside_a_damaged_file_and_finishes_its_database_after_the_mend() {
     run(erase_beside_damage(When::BeforeTheDamage));
+}
+
+#[test]
+fn a_damaged_file_is_purged_from_its_spare() {
+    run(erase_beside_damage(When::BesideItsSpare));
 }

@@ -16,8 +16,10 @@ mod leases;
 mod long_jobs;
 mod planted;
 mod reshard;
+mod reshipped;
 mod retention;
 mod scrubbing;
+mod spares;
 #[allow(dead_code, reason = "the benchmarks use the rest")]
 mod support;
 mod swaps;

@@ -3,9 +3,9 @@
 //! The loop sees only plain calls to their end. Whatever needs a decision or takes time, such as giving up
 //! on a silent leader, goes to the router, which has those rules for all calls.
 
-use super::{Links, LoopWaiter};
+use super::{Lane, Links, LoopWaiter};
 use crate::connection::{Pending, Waiter};
-use crate::frame::{self, Kind};
+use crate::frame::{self, Kind, Traffic};
 use crate::{CallError, LARGE_REPLY_BYTES, Service, decode_reply};
 use bytes::Bytes;
 use std::time::{Duration, Instant};
@@ -23,8 +23,8 @@ pub(super) struct Forwarded {
 
 impl Links {
     /// Its lease is renewed until it has its outcome, or is abandoned.
-    pub fn forward(&mut self, call: &HomeCall, now: Instant) {
-        match self.send_call(call) {
+    pub fn forward(&mut self, lane: Lane, call: &HomeCall, now: Instant) {
+        match self.send_call(lane, call) {
             Some(pending) => {
                 let forwarded = Forwarded { pending: Some(pending), since: now };
                 let earlier = self.forwarded.insert(call.ticket, forwarded);
@@ -34,8 +34,12 @@ impl Links {
         }
     }
 
-    fn send_call(&self, HomeCall { ticket, leader, group, call }: &HomeCall) -> Option<Pending> {
-        let connection = self.net.connection(*leader, self.net.way_to(*leader, Service::Group));
+    fn send_call(&self, lane: Lane, call: &HomeCall) -> Option<Pending> {
+        let HomeCall { ticket, leader, group, call } = call;
+        let connection = match self.net.way_to(*leader, Service::Group) {
+            Traffic::Fast => self.net.link(lane, *leader),
+            detour => self.net.connection(*leader, detour),
+        };
         if !connection.is_open() || connection.is_silent(&self.net) {
             return None;
         }

@@ -1,14 +1,17 @@
-//! An edge's connections to other edges, as its loop drives them.
+//! An edge's connections to other edges, as its loops drive them.
 //!
-//! A task dials or accepts each, and hands it over once its ends have greeted each other. From then on the
+//! A task dials or accepts each, and hands it over once its ends have greeted each other. From then on one
 //! loop reads and writes its socket, so a Raft batch or a forwarded call meets no task, timer or other thread.
 //! It is still the one [`Connection`](crate::connection::Connection) of its kind to that peer. So other threads
 //! can send on it, and silence, leases, parcels and parting mean the same whoever moves the bytes.
 
 mod forwarding;
+mod lanes;
 mod link;
 mod port;
 
+pub use lanes::Lane;
+pub(crate) use lanes::Ports;
 pub(crate) use link::Handover;
 pub(crate) use port::{LoopWaiter, Port};
 
@@ -20,8 +23,8 @@ use link::Link;
 use port::Post;
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use std::{io, sync::Arc, time::Instant};
-use tidewater_reactor::{Outcome, Owner, Poller, Ready, Sockets, Ticket};
+use std::{sync::Arc, time::Instant};
+use tidewater_reactor::{Bell, Outcome, Ready, Sockets, Ticket};
 
 pub struct Links {
     net: Net,
@@ -44,14 +47,20 @@ pub struct Links {
 }
 
 impl Links {
-    /// Takes all the messages and calls of `services` from now on, whatever connection brings them.
-    pub fn new(net: &Net, poller: &Poller, services: &[Service]) -> io::Result<Self> {
-        let (port, sockets) = (Arc::new(Port::new(poller.bell())), poller.sockets(Owner::Links)?);
-        net.0.services.write().extend(services.iter().map(|it| (*it, Sink::Loop(port.clone()))));
-        net.0.port.send_replace(Some(port.clone()));
-        Ok(Self {
+    /// Gives one for each loop. Together they take all the messages and calls of `services` from now on,
+    /// whatever connection brings them.
+    pub fn open(net: &Net, loops: Vec<(Sockets, Bell)>, services: &[Service]) -> Vec<Self> {
+        let all = Vec::from_iter(loops.into_iter().map(|parts| Self::new(net, parts)));
+        let ports = Ports(all.iter().map(|links| links.port.clone()).collect());
+        net.0.services.write().extend(services.iter().map(|it| (*it, Sink::Loops(ports.clone()))));
+        net.0.ports.send_replace(Some(ports));
+        all
+    }
+
+    fn new(net: &Net, (sockets, bell): (Sockets, Bell)) -> Self {
+        Self {
             net: net.clone(),
-            port,
+            port: Arc::new(Port::new(bell)),
             sockets,
             links: Slab::new(),
             to_read: Vec::new(),
@@ -63,7 +72,15 @@ impl Links {
             tick_at: Instant::now(),
             scratch: vec![0; READ_BYTES],
             sending: Vec::new(),
-        })
+        }
+    }
+
+    /// Has these watch its connections from now on, as its loop has moved to another thread.
+    pub fn move_to(&mut self, sockets: Sockets) {
+        let from = std::mem::replace(&mut self.sockets, sockets);
+        let wires = self.links.iter_mut().map(|(slot, link)| (slot, &mut link.wire));
+        let failed = wires.filter_map(|(slot, wire)| wire.move_between(&from, &self.sockets, slot));
+        Vec::from_iter(failed).into_iter().for_each(|ready| self.note(ready));
     }
 
     pub fn note(&mut self, ready: Ready) {
@@ -93,7 +110,10 @@ impl Links {
         // After the reads, so that a pause of this loop isn't blamed on its peers.
         if now >= self.tick_at {
             self.tick_at = now + TICK;
-            self.links.iter().for_each(|(_, link)| link.connection().tick());
+            for (_, link) in &self.links {
+                link.connection().tick();
+                self.net.pass_on_silence(link.connection());
+            }
             self.hand_on_overdue(now);
         }
         self.port.take(&mut self.post);
@@ -118,8 +138,9 @@ impl Links {
         }
     }
 
-    /// Ends a turn by sending what has gathered. Returns when the next must begin at the latest.
-    pub fn flush(&mut self, now: Instant) -> Instant {
+    /// Ends a turn by sending what has gathered, also if it has not begun one. Returns when the next must
+    /// begin at the latest.
+    pub fn flush(&mut self, now: Instant) -> Option<Instant> {
         let has_post = self.port.end_turn(&mut self.to_write);
         for slot in self.to_write.drain(..) {
             if self.links.get_mut(slot).is_some_and(|link| link.write(&mut self.sending).is_err()) {
@@ -127,16 +148,18 @@ impl Links {
             }
         }
         match has_post || !self.outcomes.is_empty() {
-            true => now,
-            false => self.read_at.map_or(self.tick_at, |at| at.min(self.tick_at)),
+            true => Some(now),
+            false if self.links.is_empty() && self.forwarded.is_empty() => None,
+            false => Some(self.read_at.map_or(self.tick_at, |at| at.min(self.tick_at))),
         }
     }
 }
 
 impl Drop for Links {
     fn drop(&mut self) {
-        self.net.0.port.send_replace(None);
-        let is_ours = |it: &Sink| matches!(it, Sink::Loop(port) if Arc::ptr_eq(port, &self.port));
+        self.net.0.ports.send_replace(None);
+        let has_ours = |ports: &Ports| ports.0.iter().any(|port| Arc::ptr_eq(port, &self.port));
+        let is_ours = |it: &Sink| matches!(it, Sink::Loops(ports) if has_ours(ports));
         self.net.0.services.write().retain(|_, sink| !is_ours(sink));
         self.port.close();
         self.links.drain().for_each(Link::close);

@@ -1,8 +1,8 @@
 //! A loop that only drives its links, and does with them what a test asks.
 
 use std::time::{Duration, Instant};
-use tidewater_net::{Incoming, Links, Net, Service};
-use tidewater_reactor::{FrontCall, Mail, Outcome, Poller, Ticket};
+use tidewater_net::{Incoming, Lane, Links, Net, Service};
+use tidewater_reactor::{FrontCall, Mail, Outcome, Owner, Poller, Ticket};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 pub struct TestLoop {
@@ -16,7 +16,8 @@ impl TestLoop {
     /// real loop's replies are.
     pub fn start(net: &Net, services: &[Service]) -> Self {
         let mut poller = Poller::new().unwrap();
-        let mut links = Links::new(net, &poller, services).unwrap();
+        let parts = (poller.sockets(Owner::Links), poller.bell());
+        let mut links = Links::open(net, vec![parts], services).remove(0);
         let (calls, mailbox) = poller.bell().mailbox();
         let ((tell_outcome, outcomes), (pass_on, arrived)) =
             (unbounded_channel(), unbounded_channel());
@@ -32,12 +33,13 @@ impl TestLoop {
                 arrived.drain(..).for_each(|it| drop(pass_on.send(it)));
                 while let Some(call) = mailbox.take() {
                     match call {
-                        FrontCall::Call(call) => links.forward(&call, now),
+                        FrontCall::Call(call) => links.forward(Lane::default(), &call, now),
                         FrontCall::Abandon(ticket) => _ = links.abandon(ticket),
                     }
                 }
                 links.take_outcomes().for_each(|it| drop(tell_outcome.send(it)));
-                longest = links.flush(now).saturating_duration_since(Instant::now());
+                let due = links.flush(now).unwrap_or(now + Duration::from_millis(100));
+                longest = due.saturating_duration_since(Instant::now());
             }
         });
         Self { calls, outcomes, arrived }

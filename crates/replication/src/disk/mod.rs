@@ -83,6 +83,10 @@ pub trait File: Send + Sync {
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
         None
     }
+    /// The same past the kernel's cache, with the unit that each offset, length and address must be a multiple of.
+    fn direct_descriptor(&self) -> Option<(BorrowedFd<'_>, usize)> {
+        None
+    }
     /// Writes all of `bytes`. A gap before them reads as zeros.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn size(&self) -> io::Result<u64>;

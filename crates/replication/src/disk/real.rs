@@ -4,13 +4,13 @@ use super::calls::{Calls, OpenCall};
 use super::handles::Handles;
 use super::real_file::{ReadErrors, RealFile};
 use super::{Disk, File, folder_of};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use std::path::{Path, PathBuf};
 use std::{fs, io, sync::Arc};
 
-/// Files that are kept open take this fraction of the process's descriptors. Clients may take three quarters.
+/// Files that are kept open take this fraction of the process's descriptors, two each. Clients may take three quarters.
 const DESCRIPTOR_SHARE: u64 = 8;
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 
@@ -32,7 +32,7 @@ impl RealDisk {
         let is_in_memory =
             rustix::fs::fstatfs(&root_handle).is_ok_and(|it| it.f_type as u32 == TMPFS_MAGIC);
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
-        let handles = Handles::new((descriptors / DESCRIPTOR_SHARE) as usize);
+        let handles = Handles::new((descriptors / DESCRIPTOR_SHARE / 2) as usize);
         let (read_errors, calls) = Default::default();
         Ok(Self { root, root_handle, is_in_memory, read_errors, calls, handles })
     }
@@ -49,7 +49,7 @@ impl RealDisk {
     }
 
     /// A read that updated the file's access time could wait for the file system's journal.
-    fn open_with(&self, path: &str, flags: OFlags) -> io::Result<Box<dyn File>> {
+    fn open_with(&self, path: &str, flags: OFlags) -> io::Result<RealFile> {
         let (root, flags) = (&self.root_handle, flags | OFlags::CLOEXEC);
         let mode = Mode::from_raw_mode(0o666);
         let open = |flags| self.calls.watch(|| rustix::fs::openat(root, path, flags, mode));
@@ -59,12 +59,21 @@ impl RealDisk {
             other => other,
         };
         let file = opened.map_err(io::Error::from).inspect_err(|it| self.read_errors.note(it))?;
-        Ok(Box::new(RealFile {
+        Ok(RealFile {
             file: file.into(),
+            direct: None,
             is_in_memory: self.is_in_memory,
             read_errors: self.read_errors.clone(),
             calls: self.calls.clone(),
-        }))
+        })
+    }
+
+    /// `None` unless the file system says how such reads must be aligned, as it can since Linux 6.1.
+    fn open_direct(&self, path: &str, file: &fs::File) -> Option<(fs::File, usize)> {
+        let ask = || rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+        let status = self.calls.watch(ask).ok().filter(|it| it.stx_dio_offset_align > 0)?;
+        let direct = self.open_with(path, OFlags::RDONLY | OFlags::DIRECT).ok()?;
+        Some((direct.file, status.stx_dio_offset_align.max(status.stx_dio_mem_align) as usize))
     }
 
     /// Runs `act`, and again after making the folder of `path` if that was missing.
@@ -93,16 +102,19 @@ fn unless_missing(result: io::Result<()>) -> io::Result<()> {
 
 impl Disk for RealDisk {
     fn open(&self, path: &str) -> io::Result<Box<dyn File>> {
-        self.open_with(path, OFlags::RDWR)
+        Ok(Box::new(self.open_with(path, OFlags::RDWR)?))
     }
 
     fn open_scattered(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        let open = || self.open_with(path, OFlags::RDONLY).inspect(|it| it.stop_reading_ahead());
-        self.handles.get(path, || open().map(Arc::from))
+        self.handles.get(path, || {
+            let file = self.open_with(path, OFlags::RDONLY)?;
+            file.stop_reading_ahead();
+            Ok(Arc::new(RealFile { direct: self.open_direct(path, &file.file), ..file }))
+        })
     }
 
     fn create(&self, path: &str) -> io::Result<Box<dyn File>> {
-        self.in_folder(path, || self.open_with(path, OFlags::RDWR | OFlags::CREATE))
+        Ok(Box::new(self.in_folder(path, || self.open_with(path, OFlags::RDWR | OFlags::CREATE))?))
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {

@@ -28,6 +28,8 @@ impl ReadErrors {
 
 pub struct RealFile {
     pub file: fs::File,
+    /// As [`File::direct_descriptor`] gives it.
+    pub direct: Option<(fs::File, usize)>,
     /// Whether its file system has no disk, so that no read waits.
     pub is_in_memory: bool,
     pub read_errors: ReadErrors,
@@ -63,6 +65,10 @@ impl File for RealFile {
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
         Some(self.file.as_fd())
+    }
+
+    fn direct_descriptor(&self) -> Option<(BorrowedFd<'_>, usize)> {
+        self.direct.as_ref().map(|(file, unit)| (file.as_fd(), *unit))
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -20,7 +20,7 @@ use tidewater_model::{NodeId, Term, Timestamp};
 /// Outlasts an election. A member that has been alone for longer can't say that its group serves.
 const IN_TOUCH_FOR: Duration = Duration::from_secs(10);
 /// A member that has no leader speaks several times within this.
-pub(super) const FRESH_FOR: Duration = Duration::from_secs(2);
+pub(crate) const FRESH_FOR: Duration = Duration::from_secs(2);
 /// An incarnation that has served nothing gives way to a member that it has needed for this long.
 const INSIST_AFTER: Duration = Duration::from_secs(5);
 

@@ -168,6 +168,7 @@ impl RaftGroup {
     /// A leader that is known to have stopped is as good as one that resigned.
     pub fn on_stopped(&mut self, node: NodeId, cx: &mut Context) {
         if matches!(&self.role, Role::Follower(it) if it.leader == Some(node)) {
+            self.fresh_until = cx.now + timing::FRESH_LEADER;
             self.on_resign(self.term, None, cx);
         }
     }

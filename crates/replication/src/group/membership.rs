@@ -110,7 +110,7 @@ impl RaftGroup {
         }
         let may_try = leader.ready && cx.now >= leader.next_handover_at;
         let is_willing = self.is_willing_to_lead(cx);
-        let successor = may_try.then(|| self.successor(is_willing, cx)).flatten();
+        let successor = may_try.then(|| self.ready_successor(is_willing, cx)).flatten();
         let could_stay = is_willing && self.log.members().wanted.contains(&cx.config.me);
         if self.put_off(successor.is_some() && could_stay, cx)
             || self.wind_down(successor.is_some(), cx)
@@ -146,9 +146,10 @@ impl RaftGroup {
     /// Returns whether a leader that is about to go should first let the owner finish its work.
     fn wind_down(&mut self, has_successor: bool, cx: &Context) -> bool {
         let may_finish = self.has_unfinished && self.is_sound(cx) && !self.is_hung(cx);
-        let may_wait = (has_successor || cx.abdicated) && may_finish;
+        let has_abdicated = self.has_abdicated(cx);
+        let may_wait = (has_successor || has_abdicated) && may_finish;
         let Role::Leader(leader) = &mut self.role else { return false };
-        let patience = match (cx.abdicated, cx.is_slow()) {
+        let patience = match (has_abdicated, cx.is_slow()) {
             (true, _) => timing::LAST_WIND_DOWN,
             (_, true) => timing::SLOW_WIND_DOWN,
             _ => timing::WIND_DOWN,
@@ -159,10 +160,17 @@ impl RaftGroup {
         leader.winding_down.is_some()
     }
 
-    fn successor(&self, is_fit: bool, cx: &Context) -> Option<NodeId> {
+    fn ready_successor(&self, is_willing: bool, cx: &Context) -> Option<NodeId> {
+        if !is_willing || cx.now < self.fresh_until {
+            return self.successor(is_willing, Duration::ZERO, cx);
+        }
+        self.successor(true, timing::HANDOVER_HEALTH, cx).filter(|_| !self.awaits_heir)
+    }
+
+    /// Who should lead instead, of those that have been healthy for as long as `proof`.
+    pub fn successor(&self, is_fit: bool, proof: Duration, cx: &Context) -> Option<NodeId> {
         let Role::Leader(leader) = &self.role else { return None };
         let members = self.log.members();
-        let proof = if is_fit { timing::HANDOVER_HEALTH } else { Duration::ZERO };
         let is_able = |node: &NodeId| {
             members.voters.contains(node)
                 && leader.member(*node).is_some_and(|member| {

@@ -12,7 +12,7 @@ mod rounds;
 mod vouching;
 mod write_off;
 
-pub(crate) use descent::Admission;
+pub(crate) use descent::{Admission, FRESH_FOR};
 pub(crate) use floor::floor_after_leaving;
 pub(crate) use vouching::Trust;
 pub use vouching::Word;
@@ -21,6 +21,7 @@ use crate::context::Context;
 use crate::fitness::Standing;
 use crate::log::{Entry, Log};
 use crate::message::Message;
+use crate::shared_log::FrameNumber;
 use crate::steps::count;
 use crate::{Base, Event, Index, LogId, Members, NotLeader, Status, timing};
 use descent::Descent;
@@ -30,6 +31,7 @@ use floor::ComingBack;
 use follower::Follower;
 use leader::Leader;
 use rounds::Rounds;
+use std::collections::VecDeque;
 use std::time::Duration;
 use tidewater_model::{GroupId, NodeId, Term};
 use vouching::Vouching;
@@ -76,6 +78,11 @@ pub(crate) struct RaftGroup {
     pub whole: Vec<NodeId>,
     /// Whether the owner has work that would be lost with the term.
     pub has_unfinished: bool,
+    /// Whether a leader that could go on should, while the owner prepares its heir. That holds even if the
+    /// node has abdicated.
+    pub awaits_heir: bool,
+    /// Until then, a leader has only just replaced one that stopped, and has no cache to lose.
+    fresh_until: Duration,
     /// Whether the owner has a part of a copy, which would be lost if this node left.
     pub is_being_copied: bool,
     /// The owner is sending a copy of it.
@@ -89,8 +96,10 @@ pub(crate) struct RaftGroup {
     pub checkpointed: Index,
     /// Every member has the log up to here.
     everywhere: Index,
-    /// Handed to the log writer.
+    /// Added to the shared log.
     written: Saved,
+    /// What `synced` will be as each of these frames is, the oldest first.
+    awaited: VecDeque<(FrameNumber, Saved)>,
     synced: Saved,
     /// The lowest index that the log was cut back to since the shared log last heard of it.
     pub cut_to: Option<Index>,
@@ -118,6 +127,8 @@ impl RaftGroup {
             called_from: LogId::default(),
             whole: Vec::new(),
             has_unfinished: false,
+            awaits_heir: false,
+            fresh_until: Duration::ZERO,
             is_being_copied: false,
             is_being_sent: false,
             is_avoided: false,
@@ -126,6 +137,7 @@ impl RaftGroup {
             checkpointed: applied,
             everywhere: 0,
             written: saved,
+            awaited: VecDeque::new(),
             synced: saved,
             cut_to: None,
         };
@@ -184,7 +196,7 @@ impl RaftGroup {
     fn stand_down(&mut self, term: Term, cx: &mut Context) {
         if term > self.term {
             if matches!(self.role, Role::Leader(_)) {
-                cx.fitness.stalls.note_ousted(cx.now);
+                cx.change_watch(|it| it.fitness.stalls.note_ousted(it.now));
             }
             (self.term, self.voted_for, self.promised) = (term, None, None);
         }
@@ -211,8 +223,7 @@ impl RaftGroup {
 
     fn truncate(&mut self, index: Index) {
         self.log.truncate(index);
-        self.written.index = self.written.index.min(index);
-        self.synced.index = self.synced.index.min(index);
+        self.each_saved().for_each(|saved| saved.index = saved.index.min(index));
         self.cut_to = Some(self.cut_to.unwrap_or(index).min(index));
     }
 
@@ -230,7 +241,7 @@ impl RaftGroup {
             return;
         }
         let forgets = self.log.last() > base.id;
-        (self.written.index, self.synced.index) = (base.id.index, base.id.index);
+        self.each_saved().for_each(|saved| saved.index = base.id.index);
         self.cut_to = Some(0);
         self.log = Log::after(base);
         if forgets {
@@ -244,13 +255,32 @@ impl RaftGroup {
         self.log.id_at(self.written.index).filter(|_| self.written != all)
     }
 
-    pub fn mark_written(&mut self) {
-        self.written = Saved { term: self.term, index: self.log.last().index };
+    fn each_saved(&mut self) -> impl Iterator<Item = &mut Saved> {
+        let awaited = self.awaited.iter_mut().map(|(_, saved)| saved);
+        awaited.chain([&mut self.written, &mut self.synced])
     }
 
-    /// All that was written is synced: the shared log has only one job out at a time.
-    pub fn on_synced(&mut self, cx: &mut Context) {
-        self.synced = self.written;
+    /// Its term and its whole log are in this frame, or in earlier ones.
+    pub fn mark_written(&mut self, frame: FrameNumber) {
+        self.written = Saved { term: self.term, index: self.log.last().index };
+        self.awaited.pop_back_if(|(last, _)| *last == frame);
+        self.awaited.push_back((frame, self.written));
+    }
+
+    pub fn awaits_sync(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
+    /// Whether something of it becomes durable with this frame, or has with an earlier one.
+    pub fn is_synced_by(&self, frame: FrameNumber) -> bool {
+        self.awaited.front().is_some_and(|(first, _)| *first <= frame)
+    }
+
+    /// The shared log is durable up to this frame.
+    pub fn on_synced(&mut self, frame: FrameNumber, cx: &mut Context) {
+        while self.is_synced_by(frame) {
+            self.synced = self.awaited.pop_front().expect("it has a first").1;
+        }
         self.keep_promise(cx);
         match &mut self.role {
             Role::Follower(follower) => follower.owes_ack = true,
@@ -286,8 +316,12 @@ impl RaftGroup {
                 && !members.is_majority(|voter| voter != me && peers.agrees(voter) == Some(false))
     }
 
+    fn has_abdicated(&self, cx: &Context) -> bool {
+        cx.abdicated && !(self.awaits_heir && matches!(self.role, Role::Leader(_)))
+    }
+
     fn fit_to_lead(&self, cx: &Context) -> bool {
-        !cx.abdicated && self.is_sound(cx)
+        !self.has_abdicated(cx) && self.is_sound(cx)
     }
 
     fn is_willing_to_lead(&self, cx: &Context) -> bool {
@@ -315,7 +349,8 @@ impl RaftGroup {
 
     pub fn serving(&self, cx: &Context) -> Option<Term> {
         let Role::Leader(leader) = &self.role else { return None };
-        let stays = leader.handover.is_none() && (!cx.abdicated || leader.winding_down.is_some());
+        let stays =
+            leader.handover.is_none() && (!self.has_abdicated(cx) || leader.winding_down.is_some());
         (leader.ready && stays && self.is_sound(cx)).then_some(self.term)
     }
 

@@ -1,32 +1,21 @@
-//! Reads a peer's batch, and answers for the groups that this node doesn't have.
+//! Takes a peer's messages, and answers for the groups that this node doesn't have.
 
-use super::Raft;
-use crate::batch::{BatchReader, Read};
-use crate::group::{Admission, floor_after_leaving};
+use super::{Raft, Unlogged};
+use crate::group::{Admission, FRESH_FOR, floor_after_leaving};
 use crate::incarnation::{History, Verdict};
 use crate::log::{Entry, Log};
 use crate::message::{Message, Sender};
 use crate::shared_log::{Extract, Record};
 use crate::steps::count;
-use crate::{Base, Event, Index, LogId};
-use bytes::Bytes;
+use crate::{Base, Event, Index, LogId, Post};
+use tidewater_model::home::Dispute;
 use tidewater_model::{GroupId, NodeId, Term};
 
 impl Raft {
-    /// Takes what a peer's `take_messages` gave. It may be late, doubled or out of order.
-    pub fn receive(&mut self, from: NodeId, message: Bytes) {
-        if self.read_batch(from, &message).is_none() {
-            tracing::warn!(%from, "dropped a Raft message that this release can't read");
-        }
-    }
-
-    fn read_batch(&mut self, from: NodeId, batch: &[u8]) -> Option<()> {
-        let mut reader = BatchReader::new(batch)?;
-        let note = loop {
-            let (group, sender, message, entries) = match reader.read()? {
-                Read::Message(group, sender, message, entries) => (group, sender, message, entries),
-                Read::End(note) => break note,
-            };
+    /// Takes this loop's part of a peer's batch, from [`Deal::sort`](crate::Deal::sort).
+    pub fn receive(&mut self, Post { to, from, messages, note }: Post) {
+        assert_eq!(to, self.id, "a post is for one loop");
+        for (group, sender, message, entries) in messages {
             if self.review_leaving(from, group, &sender, &message) == Admission::Drop {
                 continue;
             }
@@ -35,9 +24,11 @@ impl Raft {
                 Some(Admission::Drop) => {}
                 Some(Admission::GiveUp) => self.give_up(group),
             }
-        };
-        self.cx.peers.hear(from, &note, self.time);
-        Some(())
+        }
+        if note.is_some_and(|note| self.cx.watch.lock().contacts.hear(from, &note, self.time)) {
+            self.cx.watch.note_change();
+            self.cx.follow_watch();
+        }
     }
 
     /// A removal from a history that the group has left binds nobody.
@@ -57,6 +48,7 @@ impl Raft {
             Some(Verdict::GiveUp) => self.forget_leaving(id),
             // A floor from the wrong history would bar every candidate of the right one.
             Some(Verdict::Dispute) if is_out => {
+                self.rivals_of_left.insert((id, from), self.cx.now);
                 if !matches!(message, Message::Parted { .. }) {
                     let sender = Sender { incarnation: base.id.incarnation, history: Some(then()) };
                     self.cx.peers.send(from, id, sender, parted);
@@ -67,6 +59,19 @@ impl Raft {
             _ => {}
         }
         Admission::Deliver
+    }
+
+    /// Those of its groups, and those of groups that it has left in a history that the others dispute.
+    pub fn disputes(&self) -> Vec<Dispute> {
+        let of_left = self.left.iter().filter_map(|(&group, base)| {
+            let rivals = self.rivals_of_left.iter();
+            let rivals =
+                rivals.filter(|((of, _), at)| *of == group && self.cx.now < **at + FRESH_FOR);
+            let rivals = Vec::from_iter(rivals.map(|((_, rival), _)| *rival));
+            let vouched_at = base.members.incarnation.vouched_at;
+            (!rivals.is_empty()).then_some(Dispute { group, rivals, vouched_at })
+        });
+        self.groups.values().filter_map(|slot| slot.group.dispute()).chain(of_left).collect()
     }
 
     fn give_up(&mut self, group: GroupId) {
@@ -140,7 +145,7 @@ impl Raft {
     pub fn forget_leaving(&mut self, group: GroupId) {
         match self.left.remove(&group) {
             Some(_) if self.groups.contains_key(&group) => self.record_group(group),
-            Some(_) => self.journal.add(&Record::Left { group, base: None }),
+            Some(_) => self.record(Record::Left { group, base: None }),
             None => {}
         }
     }
@@ -162,8 +167,8 @@ impl Raft {
         self.groups.remove(&group);
         self.writing.retain(|&id| id != group);
         let base = self.left.remove(&group).into_iter().chain(base).max_by_key(|base| base.id);
-        self.journal.cut(group, 0);
-        self.journal.add(&Record::Left { group, base: base.clone() });
+        self.unlogged.push(Unlogged::Cut(group, 0));
+        self.record(Record::Left { group, base: base.clone() });
         self.left.extend(base.map(|base| (group, base)));
     }
 }

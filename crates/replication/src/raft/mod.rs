@@ -1,47 +1,60 @@
-//! All of one node's groups: routes input to them, and gathers their output into one message for
-//! each peer and one job for the disk.
+//! All of one loop's groups: routes input to them, and gathers their output into one message for
+//! each peer and one addition to the shared log.
 
 mod inbox;
 mod purge;
 mod storage;
 
+use crate::contacts::Contacts;
 use crate::context::Context;
 use crate::fitness::{Fitness, Unfit, can_be_spared};
 use crate::group::{RaftGroup, Word};
 use crate::log::{Log, Payload};
 use crate::peers::Peers;
-use crate::shared_log::{Job, Journal, LogWriter, recover};
+use crate::shared_log::{FrameNumber, SharedLog, recover};
+use crate::watch::{Report, Watch};
 use crate::{
-    Base, Config, Disk, Event, IncarnationId, LogId, Members, NotLeader, Now, Round, Status, timing,
+    Base, Config, Deal, Disk, Event, FIRST_LOOP, IncarnationId, LogId, LoopId, Members, NotLeader,
+    Now, Round, Status, timing,
 };
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};
 use std::{io, sync::Arc, time::Duration};
+use storage::Unlogged;
 use tidewater_model::home::Dispute;
+use tidewater_model::limits::CLOCK_SKEW;
 use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{GroupId, NodeId, Term, Timestamp};
 
 pub struct Raft {
+    id: LoopId,
+    deal: Deal,
     cx: Context,
     /// Only ever asked which call it has yet to answer.
     disk: Arc<dyn Disk>,
     groups: BTreeMap<GroupId, Slot>,
     /// The groups that this node was removed from, each with the membership that left it out.
     left: BTreeMap<GroupId, Base>,
-    journal: Journal,
+    /// When each member last spoke from a history that disputes the one that this node has left.
+    rivals_of_left: BTreeMap<(GroupId, NodeId), Duration>,
+    log: SharedLog,
+    /// What the shared log is yet to be told, apart from terms and entries.
+    unlogged: Vec<Unlogged>,
+    /// The last frame that this loop has added to, and how many bytes.
+    added: (FrameNumber, usize),
+    /// Whether the log may have work that no loop has brought, such as a segment to delete.
+    is_log_due: bool,
     /// Groups that may have something to send.
     to_flush: Vec<GroupId>,
     /// Groups that may have something to write.
     to_write: Vec<GroupId>,
-    /// Groups in the job that is out.
+    /// Groups that wait for a sync.
     writing: Vec<GroupId>,
-    /// That job, if it met a full disk, and when to try it again. Meanwhile nothing is acknowledged.
-    stalled: Option<(Job, Duration)>,
-    is_log_short: bool,
     /// How large the shared log may grow for the sake of members that are catching up.
     log_room_bytes: u64,
     time: Now,
+    opened_at: Duration,
     beat_at: Duration,
     flush_at: Option<Duration>,
 }
@@ -54,53 +67,80 @@ struct Slot {
 }
 
 impl Raft {
-    /// Reads the shared log. `bases` has the owner's durable checkpoint of each group that has one.
+    /// Reads the shared log, and deals its groups to this many loops. `bases` has the owner's durable
+    /// checkpoint of each group that has one.
     pub fn open(
-        config: Config,
+        (config, loops): (Config, usize),
         disk: Arc<dyn Disk>,
         bases: BTreeMap<GroupId, Base>,
         now: Now,
-    ) -> io::Result<(Self, LogWriter)> {
+    ) -> io::Result<Vec<Self>> {
         let (recovered, journal, writer) = recover(disk.clone(), &bases)?;
-        let writer = writer.with_ballast(config.ballast_bytes);
         let mut rng = SmallRng::seed_from_u64(config.seed);
-        let cx = Context {
-            config,
-            now: Duration::ZERO,
-            peers: Peers::new(rng.random()),
-            rng,
-            events: VecDeque::new(),
-            recalls: Vec::new(),
-            dead: recovered.dead,
-            abdicated: false,
-            avoids_leading: false,
-            fitness: Fitness::default(),
-            scan_at: Duration::ZERO,
-        };
-        let mut raft = Self {
-            cx,
-            disk,
+        let log = SharedLog::new((&recovered, journal, writer), &config, loops, rng.random());
+        let (contacts, mut deal) = (Contacts::new(rng.random()), Deal::new(loops));
+        let watch = Watch::new(contacts.clone(), loops, now.steady);
+        let empty = |id| Self {
+            id,
+            deal: deal.clone(),
+            cx: Context {
+                config: config.clone(),
+                now: Duration::ZERO,
+                peers: Peers::new(contacts.clone()),
+                rng: SmallRng::seed_from_u64(rng.random()),
+                events: VecDeque::new(),
+                recalls: Vec::new(),
+                dead: recovered.dead.clone(),
+                abdicated: false,
+                avoids_leading: false,
+                watch: watch.clone(),
+                fitness: Fitness::default(),
+                fitness_at: Duration::ZERO,
+                changes_seen: 0,
+                scan_at: Duration::ZERO,
+            },
+            disk: disk.clone(),
             groups: BTreeMap::new(),
-            left: recovered.left,
-            journal,
+            left: BTreeMap::new(),
+            log: log.clone(),
+            unlogged: Vec::new(),
+            added: Default::default(),
+            is_log_due: false,
+            rivals_of_left: BTreeMap::new(),
             to_flush: Vec::new(),
             to_write: Vec::new(),
             writing: Vec::new(),
-            stalled: None,
-            is_log_short: false,
             log_room_bytes: 0,
             time: now,
+            opened_at: now.steady,
             beat_at: Duration::ZERO,
             flush_at: None,
         };
+        let mut rafts = Vec::from_iter((0..loops).map(empty));
         for (id, state) in recovered.groups {
+            let raft = &mut rafts[deal.deal(id, state.log.members().wanted.first().copied())];
             let applied = bases.get(&id).map_or(0, |base| base.id.index);
             let group = RaftGroup::new(id, state.term, state.log, applied, &mut raft.cx);
             raft.insert(group, state.founders);
         }
-        let removed = bases.into_keys().filter(|group| !raft.groups.contains_key(group));
-        raft.cx.events.extend(removed.map(|group| Event::Removed { group }));
-        Ok((raft, writer))
+        for (group, base) in recovered.left {
+            rafts[deal.deal(group, None)].left.insert(group, base);
+        }
+        for group in bases.into_keys() {
+            let raft = &mut rafts[deal.deal(group, None)];
+            if !raft.groups.contains_key(&group) {
+                raft.cx.events.push_back(Event::Removed { group });
+            }
+        }
+        Ok(rafts)
+    }
+
+    pub fn loop_id(&self) -> LoopId {
+        self.id
+    }
+
+    pub fn deal(&self) -> Deal {
+        self.deal.clone()
     }
 
     fn insert(&mut self, group: RaftGroup, founders: Vec<NodeId>) {
@@ -110,6 +150,7 @@ impl Raft {
 
     /// Starts a group from nothing.
     fn join(&mut self, id: GroupId, founders: &[NodeId]) {
+        assert_eq!(self.deal.deal(id, None), self.id, "only one loop ever has a group");
         let log = Log::after(Base { id: LogId::default(), members: Members::founders(founders) });
         let group = RaftGroup::new(id, Term(0), log, 0, &mut self.cx);
         self.insert(group, founders.into());
@@ -132,7 +173,7 @@ impl Raft {
             self.to_write.push(id);
         }
         if let Some(index) = slot.group.cut_to.take() {
-            self.journal.cut(id, index);
+            self.unlogged.push(Unlogged::Cut(id, index));
         }
         Some(result)
     }
@@ -151,10 +192,12 @@ impl Raft {
     }
 
     /// Makes this node one of a new group's first members. Every one of them must be told the same
-    /// list, whose first should lead. Does nothing if the node has, or once had, the group.
+    /// list, whose first should lead. Does nothing if the node has, or once had, the group, or
+    /// if that falls to another loop.
     pub fn found(&mut self, group: GroupId, members: &[NodeId]) {
+        let is_another_loops = self.deal.deal(group, members.first().copied()) != self.id;
         match self.groups.get_mut(&group) {
-            _ if self.left.contains_key(&group) => {}
+            _ if is_another_loops || self.left.contains_key(&group) => {}
             None => self.join(group, members),
             // Another founder called first.
             Some(slot) if slot.group.log.members().voters.is_empty() => {
@@ -177,25 +220,27 @@ impl Raft {
         self.cx.peers.cluster_version = self.cx.peers.cluster_version.max(in_force);
     }
 
-    /// Sets the time and fires timers. Cheap: call it before each burst of input.
+    /// Sets the time, takes in what the log has synced, and fires timers. Cheap: call it before each burst
+    /// of input.
     pub fn tick(&mut self, now: Now) {
         let gap = now.steady.saturating_sub(self.time.steady);
         self.cx.now += gap.min(timing::LONGEST_GAP);
-        if gap >= timing::ELECTION {
-            self.cx.fitness.stalls.note_stall(self.cx.now);
-        }
         // The steady clock stands still while the machine is suspended.
         if gap.max(now.wall.since(self.time.wall)) >= timing::PAUSE {
             self.groups.values_mut().for_each(|slot| slot.group.note_pause(&self.cx));
         }
-        self.cx.peers.notice_step(self.time, now);
+        if now.wall.0.abs_diff(self.time.wall.plus(gap).0) > CLOCK_SKEW.as_micros() as u64 {
+            self.cx.change_watch(|it| it.contacts.note_step(now));
+        }
         self.time = now;
+        self.cx.follow_watch();
+        self.hear_log();
         if self.cx.now < self.cx.scan_at {
             return;
         }
         let beat = self.cx.now >= self.beat_at;
         if beat {
-            self.beat_at = self.cx.now + timing::HEARTBEAT;
+            self.beat_at = self.cx.now + self.until_next(timing::HEARTBEAT);
             self.trim();
             self.review_fitness();
         }
@@ -213,29 +258,32 @@ impl Raft {
         }
     }
 
-    /// The catalog's group is left out: it spans regions, and edges serve without it.
-    fn review_fitness(&mut self) {
-        let homes = self.groups.iter().filter(|(id, _)| **id != GroupId::CATALOG);
-        let standings: Vec<_> =
-            homes.clone().map(|(_, slot)| slot.group.standing(&self.cx)).collect();
-        let spares_it = |slot: &Slot| can_be_spared(slot.group.log.members(), &self.cx.peers);
-        let is_spared = standings.is_empty() || homes.map(|(_, slot)| slot).any(spares_it);
-        self.cx.fitness.review_groups(&standings, self.cx.now);
-        self.cx.fitness.review_links(&mut self.cx.peers, is_spared, self.cx.now);
-        self.review_disk();
+    /// How long it is until the node's age is a multiple of `period`. Timers that are set by this fire in all
+    /// loops at once, so those on one thread wake it once, and share their packets.
+    pub fn until_next(&self, period: Duration) -> Duration {
+        let age = self.time.steady.saturating_sub(self.opened_at);
+        period - Duration::from_nanos((age.as_nanos() % period.as_nanos()) as u64)
     }
 
-    fn review_disk(&mut self) {
-        self.cx.fitness.disk.look(self.disk.oldest_call(), self.cx.now);
+    /// Every loop reports on its own groups, and the first passes the verdict.
+    fn review_fitness(&mut self) {
+        self.cx.watch.lock().advance(self.time.steady);
+        if self.id == FIRST_LOOP {
+            let oldest_call = self.disk.oldest_call();
+            self.cx.change_watch(|it| it.fitness.disk.look(oldest_call, it.now));
+        }
         let groups = self.groups.values().map(|slot| &slot.group);
-        let mut homes = groups.filter(|it| it.id != GroupId::CATALOG).peekable();
-        // A spare has nobody to be compared with, and nothing rests on it.
-        let is_hung = match homes.peek() {
-            Some(_) => homes.any(|it| it.is_hung(&self.cx)),
-            None => self.cx.fitness.disk.is_stuck(),
+        let mut homes = groups.filter(|it| it.id != GroupId::CATALOG);
+        let report = Report {
+            standings: homes.clone().map(|it| it.standing(&self.cx)).collect(),
+            is_spared: homes.clone().any(|it| can_be_spared(it.log.members(), &self.cx.peers)),
+            is_hung: homes.any(|it| it.is_hung(&self.cx)),
         };
-        self.cx.fitness.review_disk(is_hung);
-        self.cx.peers.own_condition = self.cx.fitness.condition(self.cx.abdicated, self.cx.now);
+        self.cx.watch.lock().reports[self.id] = report;
+        if self.id == FIRST_LOOP {
+            let is_stopping = self.cx.abdicated;
+            self.cx.change_watch(|it| it.review(is_stopping));
+        }
     }
 
     /// The longest that a call to a peer's disk has lately waited, if the peer is heard.
@@ -245,18 +293,20 @@ impl Raft {
 
     /// Why clients would do better at another node, if they would.
     pub fn unfit(&self) -> Option<Unfit> {
-        self.cx.fitness.verdict(self.cx.now)
+        self.cx.fitness.verdict(self.cx.fitness_at)
     }
 
     /// Says that the node gets much work done just now. It is not called slow meanwhile, since
     /// the work would follow its groups to their next leader.
     pub fn note_busy(&mut self) {
-        self.cx.fitness.busy_until = self.cx.now + timing::AFTER_WORK;
+        let mut watched = self.cx.watch.lock();
+        watched.advance(self.time.steady);
+        watched.fitness.busy_until = watched.now + timing::AFTER_WORK;
     }
 
     /// Says that this node alone loses packets, which its round trips hardly show.
     pub fn note_lost_packets(&mut self) {
-        self.cx.fitness.stand_aside(self.cx.now);
+        self.cx.change_watch(|it| it.fitness.stand_aside(it.now));
     }
 
     /// Says whether a leader has work that would be lost with its term. A handover waits a little
@@ -265,6 +315,29 @@ impl Raft {
         if let Some(slot) = self.groups.get_mut(&group) {
             slot.group.has_unfinished = has_unfinished;
         }
+    }
+
+    /// The member that this leader will soon hand the group to, or would if it were to stop.
+    pub fn heir(&self, group: GroupId, is_stopping: bool) -> Option<NodeId> {
+        self.group(group)?.successor(!is_stopping, Duration::ZERO, &self.cx)
+    }
+
+    /// Whether this follower is the one that should take over from the leader.
+    pub fn is_first_heir(&self, group: GroupId) -> bool {
+        self.group(group).is_some_and(|group| {
+            let (wanted, leader) = (&group.log.members().wanted, group.leader(&self.cx));
+            wanted.iter().find(|it| Some(**it) != leader) == Some(&self.cx.config.me)
+        })
+    }
+
+    /// Of the groups that this node could go on leading, it hands over none of these for now.
+    pub fn hold_for_heirs(&mut self, held: &[GroupId]) {
+        let mut let_go = Vec::new();
+        for (id, slot) in &mut self.groups {
+            let was_held = std::mem::replace(&mut slot.group.awaits_heir, held.contains(id));
+            let_go.extend((was_held && !slot.group.awaits_heir).then_some(*id));
+        }
+        let_go.into_iter().for_each(|id| _ = self.with(id, RaftGroup::consider_handover));
     }
 
     /// Whether a handover is waiting for unfinished work, so that no more of it should begin.
@@ -469,6 +542,11 @@ impl Raft {
         Some(event)
     }
 
+    /// The groups in which anything may have changed since the last [`Raft::take_messages`], or may in the next.
+    pub fn stirred(&self) -> &[GroupId] {
+        &self.to_flush
+    }
+
     /// At most one message for each peer. Send them without waiting for the disk.
     pub fn take_messages(&mut self) -> Vec<(NodeId, Bytes)> {
         self.flush_at = None;
@@ -479,7 +557,7 @@ impl Raft {
             slot.in_to_flush = again_at.is_some();
             slot.in_to_flush
         });
-        self.cx.peers.take_batches(self.time)
+        self.cx.peers.take_batches(&self.cx.watch, self.time)
     }
 
     /// Whom to ask about a group: its committed voters, or if this node has left it, those of then.

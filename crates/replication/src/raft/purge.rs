@@ -21,20 +21,22 @@ impl Raft {
 
     /// Goes on in a new file. Each earlier one is deleted once it isn't needed, and never used again.
     pub fn condemn_log(&mut self) {
-        self.journal.condemn();
+        self.log.lock().journal.condemn();
+        self.is_log_due = true;
     }
 
     /// Whether every condemned file is gone, even after a crash.
     pub fn is_log_purged(&self) -> bool {
-        self.journal.is_purged()
+        self.log.lock().journal.is_purged()
     }
 
-    /// The groups that keep a condemned file, each with its last entry there.
+    /// This loop's groups that keep a condemned file, each with its last entry there.
     pub fn condemned_entries(&self) -> impl Iterator<Item = (GroupId, Index)> {
-        let lasts = self.journal.condemned().flat_map(|segment| &segment.last);
+        let log = self.log.lock();
+        let lasts = log.journal.condemned().flat_map(|segment| &segment.last);
         let is_kept = |(id, last): &(GroupId, Index)| {
             self.group(*id).is_some_and(|group| group.log.start().index < *last)
         };
-        lasts.map(|(id, last)| (*id, *last)).filter(is_kept)
+        Vec::from_iter(lasts.map(|(id, last)| (*id, *last)).filter(is_kept)).into_iter()
     }
 }

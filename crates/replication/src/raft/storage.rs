@@ -1,12 +1,19 @@
-//! What a node's groups keep on disk: jobs for the shared log, checkpoints, copies and trimming.
+//! What a loop's groups keep on disk: their part of the shared log, checkpoints, copies and trimming.
 
 use super::Raft;
-use crate::group::RaftGroup;
-use crate::shared_log::{Done, Job, Recall, Recalled, Record};
-use crate::steps::count;
-use crate::{Base, Event, Index, timing};
-use rand::Rng;
+use crate::shared_log::{Recall, Recalled, Record, Writing};
+use crate::{Base, Event, Index};
+use tidewater_model::planted::planted;
 use tidewater_model::{GroupId, NodeId};
+
+/// A loop that has added this much to a frame adds no more to it. So a disk that hangs costs little memory.
+const FRAME_BYTES_OF_A_LOOP: usize = 4 << 20;
+
+pub(super) enum Unlogged {
+    Record(Box<Record>),
+    /// The group's entries after this are void.
+    Cut(GroupId, Index),
+}
 
 impl Raft {
     /// Stops waiting for these nodes' floors, and counting on them, in every group, for ever. Say
@@ -14,7 +21,7 @@ impl Raft {
     pub fn declare_dead(&mut self, nodes: &[NodeId]) {
         if nodes.iter().any(|node| !self.cx.dead.contains(node)) {
             self.cx.dead.extend(nodes);
-            self.journal.add(&Record::Dead(nodes.into()));
+            self.record(Record::Dead(nodes.into()));
         }
     }
 
@@ -57,12 +64,13 @@ impl Raft {
 
     /// Bounds the used segments that are kept to be written again.
     pub fn set_room_for_spares(&mut self, bytes: u64) {
-        self.journal.room_for_spares = (bytes / self.cx.config.segment_bytes.max(1)) as usize;
+        self.log.lock().journal.room_for_spares =
+            (bytes / self.cx.config.segment_bytes.max(1)) as usize;
     }
 
     /// A read of entries that a laggard needs. Until it is finished, that member gets none.
     pub fn take_recall(&mut self) -> Option<Recall> {
-        self.cx.recalls.pop().map(|wanted| self.journal.recall(wanted))
+        self.cx.recalls.pop().map(|wanted| self.log.lock().journal.recall(wanted))
     }
 
     pub fn finish_recall(&mut self, recalled: Recalled) {
@@ -87,93 +95,114 @@ impl Raft {
         self.install(group, Base::default());
     }
 
-    /// All that must be written, as one job. There is no other until this one is finished.
-    pub fn take_job(&mut self) -> Option<Job> {
-        if let Some((job, _)) = self.stalled.take_if(|(_, retry_at)| self.cx.now >= *retry_at) {
-            return Some(job);
-        }
-        if self.journal.is_busy() || (self.to_write.is_empty() && !self.journal.has_work()) {
+    /// Adds all that must be written to the shared log, in one step. If nobody is writing that, the
+    /// owner gets the right to.
+    pub fn take_writing(&mut self) -> Option<Writing> {
+        let has_news = !(self.unlogged.is_empty() && self.to_write.is_empty());
+        if !std::mem::take(&mut self.is_log_due) && !has_news {
             return None;
         }
-        if self.journal.needs_segment(self.cx.config.segment_bytes) {
-            self.start_segment();
-        }
-        for id in self.to_write.drain(..) {
-            let Some(slot) = self.groups.get_mut(&id) else { continue };
-            slot.in_to_write = false;
-            let Some(previous) = slot.group.unwritten() else { continue };
-            self.journal.add(&Record::Term { group: id, term: slot.group.term });
-            if previous != slot.group.log.last() {
-                self.journal.add_entries(id, previous, &slot.group.log);
+        let mut log = self.log.lock();
+        let (frame, before) = (log.open_frame(), log.journal.frame_bytes());
+        let added = if self.added.0 == frame { self.added.1 } else { 0 };
+        // Otherwise it waits for this frame already, and goes on when that wakes it.
+        if added < FRAME_BYTES_OF_A_LOOP {
+            for unlogged in self.unlogged.drain(..) {
+                match unlogged {
+                    Unlogged::Record(record) => log.add(&record),
+                    Unlogged::Cut(group, index) => log.journal.cut(group, index),
+                }
             }
-            slot.group.mark_written();
-            self.writing.push(id);
+            for id in self.to_write.drain(..) {
+                let Some(slot) = self.groups.get_mut(&id) else { continue };
+                slot.in_to_write = false;
+                let Some(previous) = slot.group.unwritten() else { continue };
+                log.add(&Record::Term { group: id, term: slot.group.term });
+                if previous != slot.group.log.last() {
+                    log.add_entries(id, previous, &slot.group.log);
+                }
+                self.writing.extend((!slot.group.awaits_sync()).then_some(id));
+                slot.group.mark_written(frame);
+            }
+            if log.journal.frame_bytes() > before {
+                self.added = (frame, added + log.journal.frame_bytes() - before);
+                log.wait(self.id);
+            }
         }
-        Some(self.journal.take_job())
+        self.log.start_writing(&mut log, self.time.steady)
     }
 
-    pub fn finish(&mut self, done: Done) {
-        self.is_log_short = done.is_short;
-        if let Err(job) = self.journal.finish(done) {
-            count("log_disk_full");
-            self.stalled = Some((job, self.cx.now + timing::FULL_DISK_RETRY));
-            return;
-        }
-        while let Some(id) = self.writing.pop() {
-            self.with(id, RaftGroup::on_synced);
-        }
+    pub(super) fn hear_log(&mut self) {
+        self.is_log_due |= self.log.is_short();
+        let (synced, mut writing) = (self.log.synced(), std::mem::take(&mut self.writing));
+        writing.retain(|id| {
+            if self.groups[id].group.is_synced_by(synced) {
+                self.with(*id, |group, cx| group.on_synced(synced, cx));
+            }
+            self.groups[id].group.awaits_sync()
+        });
+        self.writing = writing;
     }
 
     /// Whether the log has found the disk full, so that no more writes should be admitted.
     pub fn is_log_short(&self) -> bool {
-        self.is_log_short
+        self.log.is_short()
     }
 
     /// The size of the shared log on disk.
     pub fn log_bytes(&self) -> u64 {
-        self.journal.size_bytes()
+        self.log.lock().journal.size_bytes()
+    }
+
+    pub(super) fn record(&mut self, record: Record) {
+        self.unlogged.push(Unlogged::Record(Box::new(record)));
     }
 
     pub(super) fn record_group(&mut self, group: GroupId) {
         let slot = &self.groups[&group];
-        let (founders, left) = (slot.founders.clone(), self.left.get(&group).cloned());
-        self.journal.add(&Record::RaftGroup { group, founders, left });
-        self.journal.add(&Record::Term { group, term: slot.group.term });
-    }
-
-    fn start_segment(&mut self) {
-        self.journal.start_segment(self.cx.rng.random());
-        self.journal.add(&Record::Dead(self.cx.dead.iter().copied().collect()));
-        for (&group, base) in self.left.iter().filter(|(id, _)| !self.groups.contains_key(id)) {
-            self.journal.add(&Record::Left { group, base: Some(base.clone()) });
-        }
-        for group in self.groups() {
-            self.record_group(group);
-        }
+        let (founders, term) = (slot.founders.clone(), slot.group.term);
+        self.record(Record::RaftGroup { group, founders, left: self.left.get(&group).cloned() });
+        self.record(Record::Term { group, term });
     }
 
     /// Drops the entries that no member needs, and past the bound those that only an absent one does.
     /// The rest of what is past the bound stays on the disk alone.
+    ///
+    /// A segment names each group that has entries in it. A loop takes out only its own groups' names,
+    /// and the segment goes once none is left.
     pub(super) fn trim(&mut self) {
         self.groups.values_mut().for_each(|slot| slot.group.trim_spare());
-        while let Some(oldest) = self.journal.oldest() {
-            let is_over = self.journal.size_bytes()
-                > self.cx.config.retain_bytes.saturating_add(self.uncheckpointed_bytes());
-            let (is_full, mut is_needed) = (self.journal.size_bytes() > self.log_room_bytes, false);
-            for (id, &last) in &oldest.last {
-                let Some(slot) = self.groups.get_mut(id) else { continue };
+        let (uncheckpointed, mut log) = (self.uncheckpointed_bytes(), self.log.lock());
+        log.uncheckpointed_bytes[self.id] = uncheckpointed;
+        let bound =
+            self.cx.config.retain_bytes.saturating_add(log.uncheckpointed_bytes.iter().sum());
+        // It is what the log would come to, if other loops let go of as much as this one.
+        let (mut size, mut must_shelve) = (log.journal.size_bytes(), false);
+        for segment in log.journal.full_segments() {
+            let (is_over, is_full, mut is_needed) =
+                (size > bound, size > self.log_room_bytes, false);
+            segment.last.retain(|id, &mut last| {
+                let Some(slot) = self.groups.get_mut(id) else {
+                    return !planted("drop-another-loops-segment");
+                };
                 if is_over {
                     let awaited = if is_full { last } else { slot.group.awaited_after(&self.cx) };
                     slot.group.trim(last.min(awaited));
                 }
-                is_needed |= slot.group.log.start().index < last;
-            }
+                // What is unlogged may say that these are the entries of an earlier log of the group.
+                let needs_it = slot.group.log.start().index < last || !self.unlogged.is_empty();
+                is_needed |= needs_it;
+                needs_it
+            });
             if is_needed {
-                self.groups.values_mut().filter(|_| is_over).for_each(|slot| slot.group.shelve());
+                must_shelve = is_over;
                 break;
             }
-            count("drop_segment");
-            self.journal.drop_oldest();
+            size -= segment.size_bytes;
         }
+        log.journal.drop_unneeded();
+        drop(log);
+        self.is_log_due = true;
+        self.groups.values_mut().filter(|_| must_shelve).for_each(|slot| slot.group.shelve());
     }
 }

@@ -5,6 +5,7 @@ use super::recall::{Recall, Wanted};
 use super::writer::{Done, Job};
 use crate::codec::{put, put_entries};
 use crate::log::Log;
+use crate::steps::count;
 use crate::{Index, LogId};
 use std::collections::{BTreeMap, VecDeque};
 use tidewater_model::GroupId;
@@ -15,7 +16,7 @@ const KEPT_BUFFER_BYTES: usize = 4 << 20;
 pub(crate) struct Segment {
     pub name: SegmentName,
     pub size_bytes: u64,
-    /// The last index of each group that has entries here.
+    /// The last index of each group that has entries here, until its loop lets go of them.
     pub last: BTreeMap<GroupId, Index>,
 }
 
@@ -28,7 +29,6 @@ pub(crate) struct Journal {
     spare_buffer: Vec<u8>,
     start: Option<SegmentName>,
     obsolete: Vec<SegmentName>,
-    is_busy: bool,
     /// The segments with lower numbers are condemned.
     condemned_below: u64,
     /// The same, as of the last job that left none of those, and as of the job that is out if it will.
@@ -46,7 +46,6 @@ impl Journal {
             spare_buffer: Vec::new(),
             start: None,
             obsolete: Vec::new(),
-            is_busy: false,
             condemned_below: 0,
             purged_below: 0,
             purging_below: 0,
@@ -54,12 +53,13 @@ impl Journal {
         }
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.is_busy
+    /// What has been added since the last job was taken.
+    pub fn frame_bytes(&self) -> usize {
+        self.frame.len() - FRAME_HEADER_BYTES
     }
 
     pub fn has_work(&self) -> bool {
-        self.frame.len() > FRAME_HEADER_BYTES
+        self.frame_bytes() > 0
             || !self.obsolete.is_empty()
             || (!self.has_own_segment && !self.is_purged())
     }
@@ -107,11 +107,15 @@ impl Journal {
 
     /// The group's entries after `index` are void, wherever they were written.
     pub fn cut(&mut self, group: GroupId, index: Index) {
-        for last in self.segments.iter_mut().filter_map(|it| it.last.get_mut(&group)) {
-            *last = index.min(*last);
+        for segment in &mut self.segments {
+            match segment.last.get_mut(&group) {
+                Some(last) if index > 0 => *last = index.min(*last),
+                _ => _ = segment.last.remove(&group),
+            }
         }
     }
 
+    /// There is no other until this one is finished.
     pub fn take_job(&mut self) -> Job {
         let mut next = std::mem::take(&mut self.spare_buffer);
         next.resize(FRAME_HEADER_BYTES, 0);
@@ -120,7 +124,6 @@ impl Journal {
             frame.clear();
         }
         self.segments.back_mut().expect("a segment was started").size_bytes += frame.len() as u64;
-        self.is_busy = true;
         if self.condemned().next().is_none() {
             self.purging_below = self.condemned_below;
         }
@@ -132,7 +135,7 @@ impl Journal {
     /// Gives the job back if it must be run again.
     pub fn finish(&mut self, done: Done) -> Result<(), Job> {
         let buffer = done.outcome?;
-        (self.is_busy, self.purged_below) = (false, self.purging_below);
+        self.purged_below = self.purging_below;
         if buffer.capacity() <= KEPT_BUFFER_BYTES {
             self.spare_buffer = buffer;
         }
@@ -148,9 +151,18 @@ impl Journal {
         Recall { wanted, segment: self.segments.iter().find(has_it).map(|it| it.name) }
     }
 
-    /// The oldest segment, unless it is the one being written.
-    pub fn oldest(&self) -> Option<&Segment> {
-        self.segments.front().filter(|_| self.segments.len() > 1)
+    /// The oldest first, and without the one that is being written.
+    pub fn full_segments(&mut self) -> impl Iterator<Item = &mut Segment> {
+        let count = self.segments.len().saturating_sub(1);
+        self.segments.iter_mut().take(count)
+    }
+
+    /// Drops the oldest segments, for as long as no group has entries in them.
+    pub fn drop_unneeded(&mut self) {
+        while self.full_segments().next().is_some_and(|oldest| oldest.last.is_empty()) {
+            count("drop_segment");
+            self.drop_oldest();
+        }
     }
 
     /// The writer removes it after the next job's sync, so after the restatement that replaces it.

@@ -68,6 +68,9 @@ pub(crate) fn recover(
     for &group in bases.keys().filter(|group| !recovered.left.contains_key(group)) {
         recovered.groups.entry(group).or_default();
     }
+    for segment in &mut recovered.segments {
+        segment.last.retain(|group, _| recovered.groups.contains_key(group));
+    }
     let mut journal = Journal::new(std::mem::take(&mut recovered.segments));
     for (&group, state) in &mut recovered.groups {
         let founded = || Base { id: LogId::default(), members: Members::founders(&state.founders) };

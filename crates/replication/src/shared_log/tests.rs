@@ -1,7 +1,9 @@
 //! The log on disk: what comes back after torn writes, damage and reuse.
 
 use super::format::{self, FOLDER, SegmentName};
-use super::{Journal, LogWriter, Record, recover};
+use super::journal::Journal;
+use super::writer::LogWriter;
+use super::{Record, recover};
 use crate::log::{Entry, Log, Payload};
 use crate::{Base, Disk, LogId, RealDisk, SimDisk};
 use rand::{SeedableRng, rngs::SmallRng};

@@ -32,8 +32,7 @@ struct Replica {
 
 pub struct Running {
     pub raft: Raft,
-    writer: LogWriter,
-    job: Option<(Duration, Job)>,
+    job: Option<(Duration, Writing)>,
     replicas: BTreeMap<GroupId, Replica>,
 }
 
@@ -131,12 +130,13 @@ impl Cluster {
             window_bytes: 2000,
             ..Config::new(id, self.rng.random())
         };
-        match Raft::open(config, Arc::new(disk), bases, self.time_at(id)) {
-            Ok((mut raft, writer)) => {
+        match Raft::open((config, 1), Arc::new(disk), bases, self.time_at(id)) {
+            Ok(mut rafts) => {
+                let mut raft = rafts.remove(0);
                 raft.set_log_room(self.log_room_bytes);
                 // Both layouts of a batch are in use, as just after an update is finalized.
                 raft.learn_cluster_version(ClusterVersion(3 + id.0 % 2));
-                self.node(id).running = Some(Running { raft, writer, job: None, replicas });
+                self.node(id).running = Some(Running { raft, job: None, replicas });
             }
             Err(error) => self.fail(id, &error),
         }
@@ -256,11 +256,16 @@ impl Cluster {
         if let Err(error) = outcome {
             return self.fail(id, &error);
         }
-        if let Some(job) = running.raft.take_job() {
-            let sync_time = self.node(id).sync_time;
-            running.job = Some((now + sync_time.mul_f64(self.rng.random_range(0.5..1.5)), job));
+        if let Some(writing) = running.raft.take_writing() {
+            self.start_writing(id, &mut running, writing);
         }
         self.node(id).running = Some(running);
+    }
+
+    fn start_writing(&mut self, id: NodeId, running: &mut Running, mut writing: Writing) {
+        writing.seal();
+        let takes = self.node(id).sync_time.mul_f64(self.rng.random_range(0.5..1.5));
+        running.job = Some((self.now + takes, writing));
     }
 
     fn send(&mut self, from: NodeId, to: NodeId, parcel: impl Fn() -> Parcel) {
@@ -329,7 +334,9 @@ impl Cluster {
     fn deliver(&mut self, from: NodeId, to: NodeId, parcel: Parcel) {
         self.act(to, |cluster, running| {
             match parcel {
-                Parcel::Raft(message) => running.raft.receive(from, message),
+                Parcel::Raft(batch) => {
+                    running.raft.deal().sort(from, &batch, |it| running.raft.receive(it))
+                }
                 Parcel::Copy(group, copy) => {
                     let Some(replica) = running.replicas.get_mut(&group) else { return Ok(()) };
                     if copy.base.id.index > replica.applied {
@@ -365,7 +372,10 @@ impl Cluster {
                 self.now = self.now.max(wake_at);
                 self.act(id, |cluster, running| {
                     if let Some((_, job)) = running.job.take_if(|job| job.0 <= cluster.now) {
-                        running.raft.finish(running.writer.run(job)?);
+                        if let Some(next) = job.run()?.next {
+                            cluster.start_writing(id, running, next);
+                        }
+                        running.raft.tick(cluster.time_at(id));
                     }
                     Ok(())
                 });

@@ -220,6 +220,19 @@ fn a_node_takes_its_groups_back_from_peers_that_fall_behind_under_them() {
 }
 
 #[test]
+fn a_member_that_wins_out_of_turn_after_a_kill_hands_over_before_it_has_warmed_up() {
+    let mut cluster = region(8);
+    cluster.cuts.insert((A, NODES[1]));
+    cluster.write(A, GROUPS[0]);
+    cluster.run_for(ms(20));
+    cluster.crash(A);
+    NODES[1..].iter().for_each(|node| cluster.raft(*node).unwrap().peer_stopped(A));
+    for leader in [NODES[2], NODES[1]] {
+        cluster.run_until(ms(250), |it| it.leader(GROUPS[0]) == Some(leader)).unwrap();
+    }
+}
+
+#[test]
 fn only_the_node_that_is_cut_off_says_so() {
     let mut cluster = region(3);
     cluster.cuts.extend(NODES[1..].iter().flat_map(|other| [(A, *other), (*other, A)]));

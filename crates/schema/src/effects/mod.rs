@@ -5,6 +5,7 @@
 
 mod access;
 mod compiling;
+mod consulting;
 mod defaults;
 mod flow;
 mod formulas;
@@ -13,6 +14,7 @@ mod lineage;
 mod rehearsal;
 mod renewals;
 mod rules;
+mod stakes;
 mod triggered;
 mod undoing;
 mod unsettled;
@@ -22,6 +24,8 @@ pub use flow::Flow;
 pub use lineage::Lineage;
 pub use rehearsal::{GivenRowids, rehearse};
 pub(crate) use rules::Release;
+pub(crate) use stakes::KnownStakes;
+pub use stakes::Stakes;
 pub(crate) use triggered::{Triggered, Write, table_of};
 
 use crate::App;

@@ -44,7 +44,7 @@ impl App {
 }
 
 /// `true` for a statement that deletes from the column's table, and `false` for one that sets the column.
-fn clears(tokens: &Tokens, schema: &Schema, place: Place) -> Option<bool> {
+pub(super) fn clears(tokens: &Tokens, schema: &Schema, place: Place) -> Option<bool> {
     let (table, column) = column_at(schema, place)?;
     let mut level = tokens.level(tokens.all());
     let verb = level.find(|at| tokens.is_any(*at, &["INSERT", "REPLACE", "UPDATE", "DELETE"]))?;

@@ -4,6 +4,7 @@ use super::lineage::written_table;
 use super::{Access, Effect, Effects};
 use crate::App;
 use crate::copies::named;
+use crate::departures::has;
 use crate::plan::{Action, Merge, Plan, Stage};
 use crate::sql::Tokens;
 use crate::sql::copy::{CopyStatement, Source};
@@ -54,11 +55,22 @@ impl App {
         let Some([before, after]) = self.steps(Version(version.0 - 1), version).next() else {
             return Ok(false);
         };
-        let mut changes = Vec::new();
-        for stage in Plan::of(&after)?.stages {
+        let changes_the_old = |access: &Access| {
+            let counted = |id: &TableId| before.schema.table(*id).is_some_and(counts);
+            access.inserts.iter().chain(&access.removes).any(counted)
+                || access.updates.iter().any(|it| counted(&it.0) && has(&before.schema, *it))
+        };
+        // A write to something new may reach the rest through triggers and keys.
+        let is_indirect = |it: &Effect| changes_the_old(&it.all) && !changes_the_old(&it.own);
+        if self.effects(version)?.statements.iter().any(is_indirect) {
+            return Ok(true);
+        }
+        let (stages, mut changes) = (Plan::of(&after)?.stages, Vec::new());
+        for stage in &stages {
             for step in &stage.steps {
                 if let Action::Run { sql, .. } = &step.action {
-                    changes.extend(treats_rows_alike(sql, [&before.schema, &stage.schema], counts));
+                    let schemas = [&before.schema, &stage.schema];
+                    changes.extend(treats_rows_alike(sql, schemas, &stages, counts));
                 }
             }
         }
@@ -83,6 +95,7 @@ impl App {
 fn treats_rows_alike(
     sql: &str,
     [before, schema]: [&Schema; 2],
+    stages: &[Stage],
     counts: &dyn Fn(&Table) -> bool,
 ) -> Option<bool> {
     let tokens = Tokens::new(sql);
@@ -96,6 +109,12 @@ fn treats_rows_alike(
         let mut views = schema.objects.iter().filter(|it| it.kind == ObjectKind::View);
         return views.any(|it| it.name.eq_ignore_ascii_case(&name)).then_some(false);
     };
+    // What a rebuild's replacement is given, its table gets.
+    let mut merges = stages.iter().filter_map(|it| it.merge.as_ref());
+    if let Some(merge) = merges.find(|it| it.replacement == table.id) {
+        let repeats = tokens.is(verb, "INSERT") && only_repeats(stages, merge, &Access::default());
+        return (!repeats && before.table(merge.table).is_some_and(counts)).then_some(false);
+    }
     let had = before.table(table.id).filter(|it| counts(it))?;
     if !tokens.is(verb, "UPDATE") {
         return Some(deletes);

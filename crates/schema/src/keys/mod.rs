@@ -3,12 +3,14 @@
 mod dropped;
 mod foreign;
 mod loose;
+mod suspect_indexes;
 mod unique;
 mod upkeep;
 
 pub use dropped::{Dropped, DroppedKey, may_drop};
 pub use foreign::{ForeignKey, OnDelete};
 pub use loose::{Fate, Fates, LooseKey};
+pub use suspect_indexes::{KEEPS_INDEXES_UP, SuspectIndex, SuspectIndexes, SuspectTotal};
 pub use unique::UniqueKey;
 pub use upkeep::Upkeep;
 

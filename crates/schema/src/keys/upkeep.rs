@@ -24,7 +24,7 @@ const REFUSAL: &str =
 pub struct Upkeep {
     pub key: ForeignKey,
     /// Whether the action deletes the children. Otherwise it sets their key to NULL.
-    deletes: bool,
+    pub(super) deletes: bool,
     /// The last version that has the trigger's table. The names are as in that version.
     pub last: Version,
     pub table: String,
@@ -115,8 +115,7 @@ impl App {
         Ok(found)
     }
 
-    /// Those of these keys, of which `newest` has taken none over. It has if the dropped table's copy has a
-    /// trigger that names what was kept.
+    /// Those of these keys, of which `newest` has taken none over.
     pub(crate) fn unattended_upkeep(
         &self,
         dropped: &[Dropped],
@@ -127,15 +126,17 @@ impl App {
         let mut found = Vec::new();
         for [last, next] in lasts.into_iter().flat_map(|it| self.steps(it, it.next())) {
             for upkeep in self.skipped_upkeep([&last, &next])? {
-                let triggers = newest.objects.iter().filter(|it| mentions(&it.sql, &upkeep.kept));
-                let mut tables = triggers.filter_map(|it| table_of(newest, it));
-                let is_taken_over = tables.try_fold(false, |found, it| {
-                    is_copy(self, upkeep.key.child, it).map(|is_copy| found || is_copy)
-                })?;
-                found.extend((!is_taken_over).then_some(upkeep));
+                found.extend((!self.is_taken_over(&upkeep, newest)?).then_some(upkeep));
             }
         }
         Ok(found)
+    }
+
+    /// Whether the dropped table's copy has a trigger that names what was kept.
+    pub(super) fn is_taken_over(&self, upkeep: &Upkeep, schema: &Schema) -> Result<bool> {
+        let triggers = schema.objects.iter().filter(|it| mentions(&it.sql, &upkeep.kept));
+        let mut tables = triggers.filter_map(|it| table_of(schema, it));
+        tables.try_fold(false, |found, it| Ok(found || is_copy(self, upkeep.key.child, it)?))
     }
 }
 

@@ -2,16 +2,16 @@
 //!
 //! A trigger passes such a write on by updating the same row again, which would fire the table's other
 //! triggers a second time. So in this client's lens the converting triggers come first and fire no others.
-//! Those then read the converted columns from the table, as if the client had written both.
+//! SQLite then gives those the row that the converting triggers have left, as if the client had written both columns.
 
 use crate::effects::Write;
-use crate::names::{HIDDEN, INTERNAL, Names};
+use crate::names::{HIDDEN, Names};
 use crate::sql::tokens::Span;
-use crate::sql::writes::{assigned_columns, assignments};
-use crate::sql::{Edits, Tokens, commas, mentioned, quote};
+use crate::sql::writes::assignments;
+use crate::sql::{Edits, Tokens, commas, quote};
 use crate::storage::{Storage, StoredTable};
 use crate::text::Entry;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use tidewater_model::ColumnId;
 use tidewater_model::schema::Schema;
 use tidewater_sqlite::clients::{CONVERTING_TRIGGER, FORMER_TRIGGER, STEPWISE_TRIGGER};
@@ -142,43 +142,23 @@ impl Table<'_> {
         let outputs = Columns::from_iter(self.stored.with_generated_from(outputs.collect()));
         let uses_outputs =
             |it: &Trigger| !self.columns_in(&it.tokens, it.tokens.all()).is_disjoint(&outputs);
-        // Such a trigger must see each step, and those that balance it must then see each too.
-        let is_stepwise =
-            |it: &Trigger| !it.is_after && it.write == Write::Update && uses_outputs(it);
-        if others.iter().any(|it| is_stepwise(it) && it.writes()) {
+        // It runs before the converted value exists. An update's test can see that in a second step, and at
+        // worst refuses the write. Any other would leave the table's triggers with different accounts of it.
+        let is_blind = |it: &&Trigger| !it.is_after && uses_outputs(it);
+        if others
+            .iter()
+            .copied()
+            .filter(is_blind)
+            .any(|it| it.write == Write::Insert || it.writes())
+        {
             return None;
-        }
-        if others.iter().any(|it| it.is_after && uses_outputs(it)) {
-            let mut watched = &outputs | &Columns::from_iter(self.stored.primary_key.clone());
-            watched.extend(converting.iter().flat_map(|it| &it.0.inputs));
-            let formulas = outputs.iter().filter_map(|it| self.stored.column(*it)?.formula());
-            watched.extend(formulas.flat_map(|it| self.stored.inputs(&it)).map(|it| it.id));
-            // They would read its change in the place of the client's, and then be fired for it too.
-            let mut rest = entries
-                .iter()
-                .enumerate()
-                .filter(|it| converting.iter().all(|own| own.1.at != it.0));
-            let reached = self.reached(entries);
-            let may_fire = |it: &Entry| {
-                it.kind == "trigger" && reached.contains(&it.table_name.to_ascii_lowercase())
-            };
-            if rest.any(|(_, it)| may_fire(it) && self.is_changed_by(it, &watched)) {
-                return None;
-            }
         }
         let renamed = converting.iter().map(|it| it.1.edited(Some(CONVERTING_TRIGGER), |_| {}));
         let mut changes = Vec::from_iter(renamed);
         for trigger in others.into_iter().filter(|it| uses_outputs(it)) {
             changes.push(match trigger.is_after {
-                true => trigger.edited(None, |edits| {
-                    self.look_up(&trigger.tokens, &outputs, edits);
-                    self.extend_list(trigger, &converting, edits);
-                }),
-                // It may refuse the converted value, which isn't known until the second update.
-                false if trigger.write == Write::Update => {
-                    trigger.edited(Some(STEPWISE_TRIGGER), |_| {})
-                }
-                false => continue,
+                true => self.with_longer_list(trigger, &converting)?,
+                false => trigger.edited(Some(STEPWISE_TRIGGER), |_| {}),
             });
         }
         changes.sort_by_key(|it| it.0);
@@ -227,88 +207,29 @@ impl Table<'_> {
                 || !key.is_empty() && key.iter().all(|it| pins(&self.name_of(*it))))
     }
 
-    /// The tables and views that a write to this one may reach by triggers and foreign keys, in lower case.
-    fn reached(&self, entries: &[Entry]) -> HashSet<String> {
-        let owner = |it: &Entry| it.table_name.to_ascii_lowercase();
-        // Each is a name, with one that a write to it may reach.
-        let mut links = Vec::new();
-        for entry in entries {
-            if entry.kind == "trigger" {
-                links.extend(mentioned([&entry.sql]).into_iter().map(|it| (owner(entry), it)));
-            } else if entry.kind == "table" {
-                let tokens = Tokens::new(&entry.sql);
-                let parents = tokens.all().filter(|at| tokens.follows(*at, &["REFERENCES"]));
-                links
-                    .extend(parents.map(|at| (tokens.name(at).to_ascii_lowercase(), owner(entry))));
-            }
-        }
-        let mut reached = HashSet::from([self.name.to_ascii_lowercase()]);
-        loop {
-            let next = Vec::from_iter(links.extract_if(.., |it| reached.contains(&it.0)));
-            if next.is_empty() {
-                return reached;
-            }
-            reached.extend(next.into_iter().map(|it| it.1));
-        }
-    }
-
-    /// Whether a trigger may set one of these columns, or take a row away.
-    fn is_changed_by(&self, trigger: &Entry, columns: &Columns) -> bool {
-        let tokens = Tokens::new(&trigger.sql);
-        let body = tokens.until(3, |at| tokens.is(at, "BEGIN")).end..tokens.all().end;
-        body.filter(|at| tokens.names(*at, &self.name)).any(|at| {
-            let is_deleted = tokens.follows(at, &["FROM"]) && tokens.follows(at - 1, &["DELETE"]);
-            let set = || assigned_columns(&tokens, at + 2).into_iter();
-            let is_watched =
-                |name: String| self.column(&name).is_none_or(|it| columns.contains(&it));
-            is_deleted
-                || tokens.follows(at, &["INTO"])
-                || tokens.is(at + 1, "SET") && set().any(is_watched)
-        })
-    }
-
-    /// Has a trigger read these columns of its new row from the table.
-    fn look_up(&self, tokens: &Tokens, columns: &Columns, edits: &mut Edits) {
-        let key = match self.stored.without_rowid() {
-            true => {
-                Vec::from_iter(self.stored.primary_key.iter().map(|it| quote(&self.name_of(*it))))
-            }
-            false => vec![self.stored.rowid_name(self.names)],
-        };
-        let same = key.iter().map(|it| format!("{INTERNAL}row.{it} = NEW.{it}"));
-        let (table, same) = (quote(&self.name), Vec::from_iter(same).join(" AND "));
-        for at in tokens.all().filter(|at| tokens.names(*at, "new") && tokens.is(at + 1, ".")) {
-            if self.column(&tokens.name(at + 2)).is_some_and(|it| columns.contains(&it)) {
-                // The sign takes the column's affinity away, which `NEW` lacks too.
-                let column = tokens.word(at + 2);
-                let select = format!(
-                    "SELECT {INTERNAL}row.{column} FROM {table} AS {INTERNAL}row WHERE {same}"
-                );
-                edits.replace(at..at + 3, format!(" (+({select})) "));
-            }
-        }
-    }
-
-    /// Has a trigger on updates of a converted column fire for updates of what that is computed from.
-    fn extend_list(
+    /// Has a trigger on updates of a converted column fire for the updates that set off its conversion.
+    /// `None` if other updates set that off too, so that no list of columns stands for it.
+    fn with_longer_list(
         &self,
         trigger: &Trigger,
         converting: &[(&Conversion, &Trigger)],
-        edits: &mut Edits,
-    ) {
-        let Some(list) = trigger.list.clone() else { return };
-        let listed = self.columns_in(&trigger.tokens, list.clone());
+    ) -> Option<(usize, Entry)> {
+        let list_of = |it: &Trigger| Some(self.columns_in(&it.tokens, it.list.clone()?));
+        let listed = list_of(trigger).unwrap_or_default();
         let mut all = listed.clone();
         for _ in converting {
-            for (it, _) in converting.iter().filter(|it| it.1.write == Write::Update) {
-                if !it.outputs.is_disjoint(&all) {
-                    all.extend(&it.inputs);
+            for (conversion, own) in converting.iter().filter(|it| it.1.write == Write::Update) {
+                if !conversion.outputs.is_disjoint(&all) {
+                    let firing = &list_of(own)? - &conversion.outputs;
+                    all.extend(firing.is_subset(&conversion.inputs).then_some(firing)?);
                 }
             }
         }
-        if all != listed {
-            let added = commas(all.difference(&listed).map(|it| quote(&self.name_of(*it))));
-            edits.surround(list, "", format!(", {added} "));
-        }
+        let added = commas(all.difference(&listed).map(|it| quote(&self.name_of(*it))));
+        Some(trigger.edited(None, |edits| {
+            if let Some(list) = trigger.list.clone().filter(|_| all != listed) {
+                edits.surround(list, "", format!(", {added} "));
+            }
+        }))
     }
 }

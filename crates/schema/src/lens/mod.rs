@@ -77,6 +77,9 @@ pub struct Lens {
     declarations: Option<Declarations>,
     other_counters: Option<OtherCounters>,
     pub(crate) loose_keys: Vec<LooseKey>,
+    /// The [suspect indexes](crate::SuspectIndexes) of this version's tables.
+    suspect_indexes: Vec<String>,
+    suspect_since: Version,
 }
 
 impl Lens {
@@ -114,8 +117,12 @@ impl Lens {
         let has_other_rules = app.returning_for([newest, client]).is_some()
             || !upkeep.is_empty()
             || entries.iter().any(|it| it.name.starts_with(FORMER_TRIGGER));
+        let suspects = app.suspect_indexes(newest.version)?;
+        let suspect_indexes = suspects.names_for(&client.schema);
         let mut lens = Self {
             loose_keys: LooseKey::among(&dropped, storage, &client.schema),
+            suspect_since: if suspect_indexes.is_empty() { Version(0) } else { suspects.since },
+            suspect_indexes,
             serves_clients: true,
             ..Self::with_entries(storage, schemas, client.version, entries, has_other_rules)
         };
@@ -247,6 +254,15 @@ impl Lens {
 
     pub fn loose_keys(&self) -> &[LooseKey] {
         &self.loose_keys
+    }
+
+    pub fn suspect_indexes(&self) -> &[String] {
+        &self.suspect_indexes
+    }
+
+    /// As [`SuspectIndexes::since`](crate::SuspectIndexes::since), for those.
+    pub fn suspect_since(&self) -> Version {
+        self.suspect_since
     }
 
     /// Whether the name is the app's in some live version, and so can't be a database's own.
@@ -408,5 +424,8 @@ impl Lens {
 }
 
 fn contains(sql: &str, word: &str) -> bool {
-    sql.as_bytes().windows(word.len()).any(|part| part.eq_ignore_ascii_case(word.as_bytes()))
+    let (sql, word) = (sql.as_bytes(), word.as_bytes());
+    let mut starts =
+        memchr::memchr2_iter(word[0].to_ascii_lowercase(), word[0].to_ascii_uppercase(), sql);
+    starts.any(|at| sql.get(at..at + word.len()).is_some_and(|it| it.eq_ignore_ascii_case(word)))
 }

@@ -15,7 +15,7 @@ use crate::text::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::planted::planted;
 use tidewater_model::schema::{AppVersion, Schema};
-use tidewater_model::{Result, TableId, Version};
+use tidewater_model::{Result, Version};
 
 /// One kind of write to a moved column, which no trigger passes on to its copy.
 pub struct Stray {
@@ -25,6 +25,8 @@ pub struct Stray {
     pub with_table: bool,
     /// A column of the copy that the write doesn't reach.
     pub heir: Place,
+    /// Whether the copy made its table's rows.
+    pub has_rows: bool,
 }
 
 impl Stray {
@@ -41,7 +43,8 @@ impl Stray {
         versions @ [newest, client]: [&AppVersion; 2],
         moves: Vec<Departure>,
     ) -> Result<Vec<(Version, Self)>> {
-        let (moves, mut strays) = (unabandoned(app, versions, moves)?, Vec::new());
+        let moves = app.without_known_copies(unabandoned(app, versions, moves)?, client)?;
+        let mut strays = Vec::new();
         let copies = moves.iter().flat_map(|it| it.heirs.values());
         let copied_in = BTreeSet::from_iter(copies.map(|it| it.copied_in));
         let Some(first) = copied_in.first() else { return Ok(strays) };
@@ -97,12 +100,13 @@ impl Stray {
                     of_table.flat_map(|it| it.heirs.keys()).any(|it| access.writes(it.0));
                 heirs.keys().next().copied().filter(|_| !is_passed_on)
             });
-            for (write, heir) in [inserted, updated, (Write::Delete, deleted)] {
-                strays.extend(heir.map(|heir| Self {
+            for (write, missed) in [inserted, updated, (Write::Delete, Vec::from_iter(deleted))] {
+                strays.extend(missed.into_iter().map(|heir| Self {
                     from: *from,
                     write,
                     with_table: *with_table,
                     heir,
+                    has_rows: heirs[&heir].has_rows,
                 }));
             }
         }
@@ -168,18 +172,16 @@ pub fn guards(app: &App, versions @ [_, client]: [&AppVersion; 2]) -> Result<Vec
     Ok(BTreeMap::from_iter(guards.map(|it| (it.name.clone(), it))).into_values().collect())
 }
 
-/// An heir that triggers with this access don't fill from the column.
-fn missed(access: &Access, from: Place, heirs: &Heirs) -> Option<Place> {
-    let tables = BTreeSet::<TableId>::from_iter(heirs.keys().map(|it| it.0));
-    tables.into_iter().find_map(|table| {
-        let mut columns = heirs.iter().filter(|it| it.0.0 == table);
-        let is_set = |place: &Place| access.updates.contains(place);
-        let first = columns.clone().next().map(|it| *it.0);
-        if !access.reads.contains(&from) {
-            return first;
-        }
-        let unset = columns.clone().find(|(place, heir)| heir.is_sure && !is_set(place));
-        let unset = unset.map(|it| *it.0).or(first.filter(|_| !columns.any(|it| is_set(it.0))));
-        unset.filter(|_| !access.inserts.contains(&table))
-    })
+/// The heirs that triggers with this access don't fill from the column.
+fn missed(access: &Access, from: Place, heirs: &Heirs) -> Vec<Place> {
+    let is_set = |place: &Place| access.updates.contains(place);
+    let is_filled = |place: &Place, heir: &Heir| {
+        // Of the columns that only may have its values, any one will do.
+        let stands_in = |other: &Place| other.0 == place.0 && is_set(other);
+        access.inserts.contains(&place.0)
+            || is_set(place)
+            || !heir.is_sure && heirs.keys().any(stands_in)
+    };
+    let missed = heirs.iter().filter(|it| !(access.reads.contains(&from) && is_filled(it.0, it.1)));
+    missed.map(|it| *it.0).collect()
 }

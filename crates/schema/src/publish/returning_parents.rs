@@ -1,16 +1,15 @@
 //! A withdrawal must not give the children of a table that it takes away to other rows with the same keys.
 //!
 //! Nothing records which rows of a copy came from which, and clients may have added, deleted and replaced
-//! rows on either side. So two parents are the same only if they hold the same, or if triggers have kept
-//! the two tables' rows in step.
+//! rows on either side. So two parents are the same only if they hold the same. Triggers between the two
+//! tables prove nothing, since they may pass on only some rows.
 
 use super::samples;
 use crate::App;
 use crate::copies::named;
 use crate::departures::name_of;
-use crate::effects::{Effects, Triggered, Write};
+use crate::effects::Effects;
 use crate::keys::ForeignKey;
-use crate::lens::Captured;
 use crate::names::{INTERNAL, Names};
 use crate::plan::Action;
 use crate::sql::copy::{self, CopyStatement, Source};
@@ -66,13 +65,6 @@ impl<'a> Return<'a> {
         self.values().next()?;
         let is_copy = effects.fills_from(new.id, old.id);
         let sql = is_copy.then(|| self.copying_statement(app)).flatten();
-        let takes_all = sql.as_ref().is_some_and(|sql| {
-            let copy = CopyStatement::read(sql, old, new);
-            copy.filter.is_none() && copy.on_conflict.is_none()
-        });
-        if takes_all && self.are_kept_in_step() {
-            return None;
-        }
         let by_copy = sql.and_then(|sql| self.differences_from_copy(app, &sql));
         let differences = by_copy.unwrap_or_else(|| {
             let namesake = |was: &Column| Some(self.differs(named(new, &was.name)?.id, was.id));
@@ -123,19 +115,6 @@ impl<'a> Return<'a> {
         });
         let parent = quote(&self.names.table(key.parent));
         format!("JOIN {parent} AS {alias} ON {}", Vec::from_iter(pairs).join(" AND "))
-    }
-
-    /// Whether triggers pass each parent's inserts and deletes on to the other.
-    fn are_kept_in_step(&self) -> bool {
-        let tables = Vec::from_iter(self.taken.tables.iter().map(Captured::from));
-        let triggered = super::scratch(self.taken).and_then(|it| Triggered::new(it, &tables));
-        let (Ok(triggered), Some(old)) = (triggered, self.taken.table(self.old.id)) else {
-            return false;
-        };
-        [[old, self.new], [self.new, old]].into_iter().all(|[from, to]| {
-            let by = |write| triggered.by(from, write, |_| true).unwrap_or_default();
-            by(Write::Insert).inserts.contains(&to.id) && by(Write::Delete).deletes.contains(&to.id)
-        })
     }
 
     /// The release's statement that copies the old parent to the new, if just one does.

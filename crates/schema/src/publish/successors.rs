@@ -27,9 +27,9 @@ pub fn abandoned(app: &App, migration: &Migration) -> Result<BTreeSet<Place>, Mi
     let is_named = |client: &AppVersion, it: Place| {
         [client, &previous].iter().any(|of| is_among(&migration.abandon_writes, &of.schema, it))
     };
-    let check_gaps = |client: &AppVersion, gaps: &[(Version, Stray)]| {
-        let is_lost = |it: &Stray| !is_named(client, it.from) && !it.changes_key(&client.schema);
-        gaps.iter().find(|it| is_lost(&it.1)).map_or(Ok(()), |it| Err(gap(app, client, it)))
+    let mut objections = Objections::default();
+    let is_lost = |client: &AppVersion, it: &Stray| {
+        !is_named(client, it.from) && !it.changes_key(&client.schema)
     };
     let vacated = Vacated::all([&previous, &newest])?;
     for client in app.between(app.oldest_live(), last).rev() {
@@ -42,7 +42,7 @@ pub fn abandoned(app: &App, migration: &Migration) -> Result<BTreeSet<Place>, Mi
                     || earlier.iter().all(|known| known.from != it.from)
             });
         }
-        let gaps = Stray::since_the_copy(app, [&newest, &client], moves)?;
+        let mut gaps = Stray::since_the_copy(app, [&newest, &client], moves)?;
         let stranded = strays.iter().chain(gaps.iter().map(|it| &it.1)).map(|it| it.from);
         abandoned.extend(stranded.filter(|it| is_named(&client, *it)));
         strays.retain(|it| !abandoned.contains(&it.from) && !it.changes_key(&client.schema));
@@ -52,11 +52,10 @@ pub fn abandoned(app: &App, migration: &Migration) -> Result<BTreeSet<Place>, Mi
             strays
                 .retain(|it| !known.iter().any(|had| (had.from, had.write) == (it.from, it.write)));
         }
-        if !strays.is_empty() {
-            return Err(refusal(&strays, [&newest, &client]));
-        }
-        check_gaps(&client, &gaps)?;
-        if migration.cluster_version < FIRES_FORMER_TRIGGERS {
+        objections.note_strays(&strays, [&newest, &client]);
+        gaps.retain(|it| is_lost(&client, &it.1));
+        objections.note_gaps(app, &client, &gaps);
+        if objections.first.is_none() && migration.cluster_version < FIRES_FORMER_TRIGGERS {
             let drops =
                 |it: &Departure| !has(&newest.schema, it.from) && has(&previous.schema, it.from);
             if app.departures([&client, &newest])?.iter().any(drops) {
@@ -66,9 +65,57 @@ pub fn abandoned(app: &App, migration: &Migration) -> Result<BTreeSet<Place>, Mi
     }
     for client in retired_since_a_copy(app, &vacated)? {
         let moves = app.departures_among(&vacated, [&client, &newest])?;
-        check_gaps(&client, &Stray::since_the_copy(app, [&newest, &client], moves)?)?;
+        let mut gaps = Stray::since_the_copy(app, [&newest, &client], moves)?;
+        gaps.retain(|it| is_lost(&client, &it.1));
+        objections.note_gaps(app, &client, &gaps);
     }
-    Ok(abandoned)
+    objections.into_mistake().map_or(Ok(abandoned), Err)
+}
+
+/// The first reason to refuse a release. Abandoning an original's writes gives up all its copies at once, so
+/// the refusal also names every other copy that lacks some.
+#[derive(Default)]
+struct Objections {
+    first: Option<Mistake>,
+    /// The copies that it names, and all of them.
+    named: BTreeSet<String>,
+    copies: BTreeSet<String>,
+}
+
+impl Objections {
+    fn note_strays(&mut self, strays: &[Stray], versions @ [newest, _]: [&AppVersion; 2]) {
+        self.copies.extend(strays.iter().filter_map(|it| copy_of(it, newest)));
+        if self.first.is_none() && !strays.is_empty() {
+            (self.first, self.named) = (Some(refusal(strays, versions)), self.copies.clone());
+        }
+    }
+
+    fn note_gaps(&mut self, app: &App, client: &AppVersion, gaps: &[(Version, Stray)]) {
+        for (version, stray) in gaps {
+            let copy = app.version(*version).and_then(|it| copy_of(stray, &it)).unwrap_or_default();
+            if self.first.is_none() {
+                self.first = Some(gap(client, *version, stray, &copy));
+                self.named.insert(copy.clone());
+            }
+            self.copies.insert(copy);
+        }
+    }
+
+    fn into_mistake(self) -> Option<Mistake> {
+        let (first, others) = (self.first?, Vec::from_iter(&self.copies - &self.named));
+        Some(match &others[..] {
+            [] => first,
+            _ => Mistake::new(format!(
+                "older clients' writes may be missing from {}. Besides, {}",
+                listed(&others),
+                first.cause
+            )),
+        })
+    }
+}
+
+fn copy_of(stray: &Stray, version: &AppVersion) -> Option<String> {
+    name_of(&version.schema, stray.heir, stray.has_rows)
 }
 
 /// The retired versions that were live beside a release which read one of these columns. What their clients
@@ -88,17 +135,25 @@ fn retired_since_a_copy(app: &App, vacated: &[Vacated]) -> Result<Vec<Arc<AppVer
     Ok(clients.into_iter().filter_map(|it| app.version(it)).collect())
 }
 
-fn gap(app: &App, client: &AppVersion, (version, stray): &(Version, Stray)) -> Mistake {
+fn gap(client: &AppVersion, version: Version, stray: &Stray, copy: &str) -> Mistake {
     let name = name_of(&client.schema, stray.from, stray.with_table).unwrap_or_default();
-    let is_elsewhere = stray.heir.0 != stray.from.0;
-    let copy = app.version(*version).and_then(|it| name_of(&it.schema, stray.heir, is_elsewhere));
+    let again = |how| {
+        format!(
+            "Copy every row again in this file, {how}. That overwrites what newer clients wrote only to the copy"
+        )
+    };
+    let advice = match stray.has_rows {
+        false => again("by an UPDATE with no WHERE that doesn't read the copy"),
+        true if client.schema.table(stray.heir.0).is_none() => {
+            again("after a DELETE of all the copy's rows")
+        }
+        // That table may have rows of its own.
+        true => "Bring it up to date in this file".into(),
+    };
     Mistake::new(format!(
-        "{}, the copy of {name}, may lack writes of version {}, since version {version} had no \
-         trigger to pass on its {}s. Copy every row again in this file, by an UPDATE with no WHERE \
-         that doesn't read the copy, or after a DELETE of all the copy's rows. That overwrites what \
-         newer clients wrote only to the copy. If the copy is up to date, or those writes don't \
+        "{copy}, the copy of {name}, may lack writes of version {}, since version {version} had no \
+         trigger to pass on its {}s. {advice}. If the copy is up to date, or those writes don't \
          matter, publish with --abandon-writes {name}",
-        copy.unwrap_or_default(),
         client.version,
         stray.write.keyword().to_ascii_lowercase()
     ))
@@ -107,9 +162,7 @@ fn gap(app: &App, client: &AppVersion, (version, stray): &(Version, Stray)) -> M
 fn refusal(strays: &[Stray], [newest, client]: [&AppVersion; 2]) -> Mistake {
     let from =
         names(strays.iter().filter_map(|it| name_of(&client.schema, it.from, it.with_table)));
-    let to = names(
-        strays.iter().filter_map(|it| name_of(&newest.schema, it.heir, it.heir.0 != it.from.0)),
-    );
+    let to = names(strays.iter().filter_map(|it| copy_of(it, newest)));
     let writes = BTreeSet::from_iter(strays.iter().map(|it| it.write));
     let writes = writes.into_iter().map(|it: Write| it.keyword().to_ascii_lowercase() + "s");
     Mistake::new(format!(

@@ -66,6 +66,7 @@ impl<'a> Tokens<'a> {
         0..self.tokens.len()
     }
 
+    #[inline]
     fn get(&self, at: usize) -> Option<&Token> {
         self.tally.look();
         self.tokens.get(at)
@@ -77,8 +78,11 @@ impl<'a> Tokens<'a> {
     }
 
     /// Whether the token is this keyword or sign.
+    #[inline]
     pub fn is(&self, at: usize, word: &str) -> bool {
-        self.word(at).eq_ignore_ascii_case(word)
+        let bytes = self.get(at).map_or(0..0, |token| token.bytes.clone());
+        bytes.len() == word.len()
+            && self.sql.as_bytes()[bytes].eq_ignore_ascii_case(word.as_bytes())
     }
 
     pub fn is_any(&self, at: usize, words: &[&str]) -> bool {

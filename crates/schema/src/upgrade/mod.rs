@@ -51,12 +51,12 @@ pub(crate) use repeatable::may_read_clock;
 use reshape::{Numbering, ReshapeOptions};
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{Connection, ErrorCode};
-pub use shortcut::{Part, Route, Shortcut};
+pub use shortcut::{Lender, Part, Route, Shortcut, WrittenRows};
 pub use stale_indexes::with_suspect_indexes;
 use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
-pub(crate) use steps::{STOP_DEFERRING, without_triggers};
+pub(crate) use steps::{FLUSH, STOP_DEFERRING, without_triggers};
 use tidewater_model::changes::{Change, Changes, Op};
 use tidewater_model::schema::Schema;
 use tidewater_model::{ColumnId, TableId, Version};
@@ -572,7 +572,7 @@ fn no_version(version: Version) -> rusqlite::Error {
     unavailable(format!("there is no version {version}"))
 }
 
-fn unavailable(cause: String) -> rusqlite::Error {
+pub(crate) fn unavailable(cause: String) -> rusqlite::Error {
     rusqlite::Error::SqliteFailure(
         rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_BUSY),
         Some(cause),

@@ -557,11 +557,79 @@ fn a_withdrawn_release_without_the_triggers_leaves_a_gap() {
 }
 
 #[test]
-fn an_earlier_repair_is_no_part_of_a_move() {
+fn what_an_earlier_release_set_from_a_column_counts_beside_its_sound_conversion() {
     let mut fleet = Fleet::new(JOBS);
-    fleet.publish("UPDATE jobs SET title = 'free' WHERE price = 0");
+    fleet.sql(1, "INSERT INTO jobs(id, price) VALUES (1, 5)");
+    fleet.publish("UPDATE jobs SET title = ifnull(title, price)");
     fleet.publish(&(CONVERT.to_owned() + &keeping_up("price", "cents", 100).concat()));
-    fleet.publish(&contract("price", "cents"));
+    let refusal = fleet.refusal(&contract("price", "cents"));
+    assert!(refusal.contains("in jobs.title.") && !refusal.contains("jobs.cents"), "{refusal}");
+    fleet.publish_abandoning(&contract("price", "cents"), "jobs.price");
+    fleet.sql(1, "UPDATE jobs SET price = 9");
+    assert_eq!(fleet.sql(4, "SELECT cents FROM jobs"), "900");
+}
+
+#[test]
+fn a_repair_a_summary_and_a_backup_are_no_copies() {
+    let count = |result: &str| {
+        format!(
+            "ALTER TABLE sites ADD n; UPDATE sites SET n = (SELECT {result} FROM jobs WHERE site = sites.id)"
+        )
+    };
+    let (repair, table) = ("UPDATE jobs SET title = 'free' WHERE price = 0", "DROP TABLE jobs");
+    let backup = "CREATE TABLE jobs_2026 AS SELECT * FROM jobs";
+    for (earlier, drop, is_move) in [
+        (repair, DROP, false),
+        ("UPDATE sites SET name = 'busy' WHERE id IN (SELECT site FROM jobs)", table, false),
+        (&count("count(*)"), table, false),
+        (&count("coalesce(sum(price), 0)"), DROP, false),
+        (backup, DROP, false),
+        ("", &format!("{backup}; {DROP}"), false),
+        ("", &format!("{repair}; {DROP}"), true),
+        ("ALTER TABLE jobs ADD state; UPDATE jobs SET state = 'free' WHERE price = 0", DROP, true),
+        ("UPDATE jobs SET title = price WHERE price > 0", DROP, true),
+        ("UPDATE jobs SET site = price; UPDATE jobs SET title = site WHERE price", DROP, true),
+        ("UPDATE jobs SET title = (SELECT sum(id * price) FROM leads)", DROP, true),
+        (&count("max(price)"), DROP, true),
+        (&count("group_concat(title)"), table, true),
+        (&count("count(*) * price"), DROP, true),
+        (backup, table, true),
+        (backup, &format!("ALTER TABLE jobs_2026 DROP title; {DROP}"), true),
+    ] {
+        let mut fleet = Fleet::new(JOBS);
+        fleet.publish(earlier);
+        let refusal = fleet.try_publish(drop, None).err().map(|it| it.cause);
+        let expected = is_move.then_some(true);
+        assert_eq!(
+            refusal.map(|it| it.contains("--abandon-writes")),
+            expected,
+            "{earlier}; {drop}"
+        );
+        if !is_move {
+            fleet.sql(1, "INSERT INTO jobs(price) VALUES (1)");
+        }
+    }
+}
+
+#[test]
+fn copying_again_casts_no_doubt_on_the_clients_of_the_first_copy() {
+    let mut fleet = Fleet::new(JOBS);
+    fleet.publish(CONVERT);
+    fleet.try_publish("UPDATE jobs SET cents = price * 100", Some(2)).unwrap();
+    fleet.try_publish(DROP, Some(4)).unwrap();
+}
+
+#[test]
+fn no_refusal_advises_emptying_a_table_that_has_rows_of_its_own() {
+    for (earlier, copy) in [
+        ("UPDATE jobs SET title = (SELECT title FROM leads WHERE id = jobs.id)", "jobs.title,"),
+        ("INSERT INTO jobs(title) SELECT title FROM leads", "jobs,"),
+    ] {
+        let mut fleet = Fleet::new(JOBS);
+        fleet.publish(earlier);
+        let refusal = fleet.try_publish("DROP TABLE leads", Some(3)).unwrap_err().cause;
+        assert!(refusal.contains(copy) && !refusal.contains("DELETE"), "{refusal}");
+    }
 }
 
 const BOTH_COLUMNS: &str = "
@@ -603,6 +671,13 @@ fn a_write_that_is_passed_between_columns_fires_other_triggers_as_one_write_does
             .into(),
         log("i AFTER INSERT ON jobs", "new.cents"),
         log("t AFTER UPDATE ON jobs", change) + "CREATE TRIGGER d AFTER DELETE ON leads BEGIN DELETE FROM jobs; END;",
+        log("t AFTER UPDATE ON jobs", change)
+            + "CREATE TRIGGER cap AFTER UPDATE ON jobs WHEN new.cents = 600
+               BEGIN UPDATE jobs SET cents = 900 WHERE id = new.id; END;",
+        log("t AFTER UPDATE ON jobs", "new.cents || ifnull(new.title, '')")
+            + "CREATE TRIGGER r AFTER UPDATE OF title ON jobs WHEN new.title = 'b'
+               BEGIN DELETE FROM jobs WHERE id = new.id;
+               INSERT INTO jobs(id, title, cents) VALUES (new.id, 'again', 100); END;",
         "ALTER TABLE jobs ADD gross AS (cents * 2);".to_owned()
             + &log("t AFTER UPDATE ON jobs", "new.gross - old.gross"),
     ] {
@@ -624,6 +699,24 @@ fn a_write_that_is_passed_between_columns_fires_other_triggers_as_one_write_does
             assert_eq!(fleet.sql(1, "SELECT price FROM jobs"), "8");
             assert_eq!(fleet.sql(2, "SELECT cents FROM jobs"), "800");
         }
+    }
+}
+
+#[test]
+fn each_row_of_a_statement_reaches_other_triggers_with_its_own_converted_value() {
+    for ending in ["", "WITHOUT ROWID"] {
+        let mut fleet = Fleet::new(&format!(
+            "CREATE TABLE jobs(tags, id INT PRIMARY KEY, price INT) {ending}; CREATE TABLE log(what)"
+        ));
+        let log = "BEGIN INSERT INTO log VALUES (json_array(new.cents, new.tags)); END;";
+        fleet.publish(&format!(
+            "{CONVERT} {BOTH_COLUMNS} CREATE TRIGGER i AFTER INSERT ON jobs {log}
+             CREATE TRIGGER u AFTER UPDATE ON jobs {log}"
+        ));
+        fleet.sql(1, "INSERT INTO jobs SELECT 'a', value, value FROM json_each('[1, 2]')");
+        fleet.sql(1, "UPDATE jobs SET id = id + 10, price = price * 2, tags = json('[]')");
+        let logged = r#"'[100,"a"]' '[200,"a"]' '[200,[]]' '[400,[]]'"#;
+        assert_eq!(fleet.sql(2, "SELECT * FROM log"), logged, "{ending}");
     }
 }
 
@@ -674,12 +767,37 @@ fn a_total_that_triggers_keep_before_and_after_an_update_follows_a_converted_col
 }
 
 #[test]
-fn an_archive_of_the_original_does_not_hide_a_stale_copy() {
+fn no_later_copy_of_the_original_hides_a_stale_one() {
+    let table = "CREATE TABLE prices AS SELECT id, price FROM jobs;";
+    let column = "ALTER TABLE jobs ADD was; UPDATE jobs SET was = price;";
+    let kept_up = column.to_owned() + &keeping_up("price", "was", 1).concat();
+    for (earlier, last) in [
+        ("", format!("{table} {DROP}")),
+        ("", format!("{column} {DROP}")),
+        (table, DROP.into()),
+        (&kept_up, contract("price", "was")),
+    ] {
+        for (retired_before, retire_before) in
+            [(None, None), (None, Some(5)), (Some(2), None), (Some(2), Some(5))]
+        {
+            let mut fleet = Fleet::new(JOBS);
+            fleet.try_publish("ALTER TABLE jobs ADD cents", retired_before).unwrap();
+            fleet.publish("UPDATE jobs SET cents = price * 100");
+            fleet.publish(earlier);
+            let refusal = fleet.try_publish(&last, retire_before).expect_err(&last).cause;
+            assert!(refusal.contains("jobs.cents"), "{refusal}");
+        }
+    }
+}
+
+#[test]
+fn a_refusal_names_every_copy_that_abandoning_the_original_gives_up() {
     let mut fleet = Fleet::new(JOBS);
-    fleet.publish("ALTER TABLE jobs ADD cents");
-    fleet.publish("UPDATE jobs SET cents = price * 100");
-    let file = format!("CREATE TABLE prices AS SELECT id, price FROM jobs; {DROP}");
-    assert!(fleet.try_publish(&file, Some(4)).unwrap_err().cause.contains("may lack"));
+    fleet.publish(CONVERT);
+    fleet.publish(&keeping_up("price", "cents", 100).concat());
+    let archive = "CREATE TABLE prices AS SELECT id, price FROM jobs;";
+    let refusal = fleet.refusal(&(archive.to_owned() + &contract("price", "cents")));
+    assert!(refusal.contains("from jobs.cents.") && refusal.contains("in prices."), "{refusal}");
 }
 
 #[test]
@@ -687,9 +805,18 @@ fn only_one_statement_that_sets_one_column_alike_has_no_changes_that_may_balance
     for (sql, may) in [
         ("UPDATE jobs SET price = price / 100", false),
         ("UPDATE jobs SET price = price - 10, site = site + 10", true),
+        ("ALTER TABLE jobs ADD n; UPDATE jobs SET n = price; DELETE FROM leads", false),
+        (&rebuild("title, price INT CHECK (price), site", "title, price, site"), false),
+        (&rebuild("title, price INT, site", "title, price - 10, site + 10"), true),
+        (
+            "ALTER TABLE jobs ADD n;
+             CREATE TRIGGER t AFTER UPDATE OF n ON jobs BEGIN UPDATE leads SET title = new.n; END;
+             UPDATE jobs SET n = 1",
+            true,
+        ),
     ] {
         let mut fleet = Fleet::new(JOBS);
-        fleet.publish(sql);
+        fleet.try_publish(sql, Some(2)).unwrap();
         assert_eq!(fleet.app.may_balance_changes(fleet.app.newest(), &|_| true).unwrap(), may);
     }
 }

@@ -184,6 +184,14 @@ fn a_withdrawal_gives_children_back_only_to_the_same_parents() {
         (
             all("name", "name") + &in_step("t", "u") + &in_step("u", "t"),
             "UPDATE u SET name = 'N'",
+            false,
+        ),
+        (
+            all("name", "name")
+                + &in_step("t", "u")
+                + &in_step("u", "t")
+                + "CREATE TRIGGER uu AFTER UPDATE ON u BEGIN UPDATE t SET name = new.name WHERE id = new.id; END;",
+            "UPDATE u SET name = 'N'; UPDATE u SET name = 'North'; INSERT INTO u VALUES (3, 'West')",
             true,
         ),
         (all("name", "name") + &in_step("t", "u"), "REPLACE INTO u VALUES (1, 'South')", false),

@@ -79,9 +79,34 @@ structures! {
     }
 
     Btree = "Btree" {
+        calls {
+            pager() -> Pager = "sqlite3BtreePager(it)";
+        }
         unsafe_calls {
             create(root: Field<u32>, flags: i32) -> i32 = "sqlite3BtreeCreateTable(it, root, flags)";
             drop_tree(root: i32, moved: Field<i32>) -> i32 = "sqlite3BtreeDropTable(it, root, moved)";
+        }
+    }
+
+    Pager = "Pager" {
+        fields { has_read, has_read_mut: bool = "hasHeldSharedLock" @ 28; }
+        calls {
+            cache() -> PageCache = "(PCache1*)it->pPCache->pCache";
+        }
+    }
+
+    PageCache = "PCache1" {
+        fields {
+            count: u32 = "nPage" @ 56;
+            unused_count: u32 = "nRecyclable" @ 52;
+            highest_number, highest_number_mut: u32 = "iMaxKey" @ 44;
+        }
+        calls {
+            is_alone() -> bool = "it->pGroup!=&pcache1.grp";
+        }
+        unsafe_calls {
+            free_oldest() =
+                "pcache1RemoveFromHash(PAGE_TO_PGHDR1(pcache1PinPage(it->pGroup->lru.pLruPrev)), 1)";
         }
     }
 
@@ -142,9 +167,10 @@ structures! {
             pub name: Option<Text> = "zName" @ 0;
             first_column: Address = "aCol" @ 8;
             first_index: Option<Index> = "pIndex" @ 16;
-            pub flags: u32 = "tabFlags" @ 48;
+            pub flags, flags_mut: u32 = "tabFlags" @ 48;
             rowid_column: i16 = "iPKey" @ 52;
             column_count: i16 = "nCol" @ 54;
+            pub rows, rows_mut: i16 = "nRowLogEst" @ 58;
             pub on_rowid_conflict: u8 = "keyConf" @ 62;
             pub kind: u8 = "eTabType" @ 63;
             module_arguments: Field<Text> = "u.vtab.azArg" @ 72;
@@ -181,6 +207,7 @@ structures! {
         fields {
             pub name: Text = "zName" @ 0;
             first_column: Address = "aiColumn" @ 8;
+            first_estimate: Address = "aiRowLogEst" @ 16;
             pub table: Table = "pTable" @ 24;
             next: Option<Index> = "pNext" @ 40;
             first_collation: Address = "azColl" @ 64;
@@ -192,6 +219,7 @@ structures! {
         }
         calls {
             pub is_primary_key() -> bool = "IsPrimaryKeyIndex(it)";
+            pub use_default_estimates() = "sqlite3DefaultRowEst(it)";
             pub is_former_key() -> bool = "it->twFormerKey";
             pub is_newer_key() -> bool = "it->twNewerKey";
             pub set_former_key(to: bool) = "it->twFormerKey = to";
@@ -421,6 +449,8 @@ structures! {
                 "sqlite3ExprCodeGeneratedColumn(it, table, column, target)";
             pub code_all_generated(table: Table, columns: i32) =
                 "sqlite3ComputeGeneratedColumns(it, columns, table)";
+            pub open_to_read(table: Table, cursor: i32) =
+                "sqlite3OpenTable(it, cursor, sqlite3SchemaToIndex(it->db, table->pSchema), table, OP_OpenRead)";
             pub code_unique_failure(index: Index) = "sqlite3UniqueConstraint(it, OE_Abort, index)";
             report(text: Text) = r#"sqlite3ErrorMsg(it, "%s", text)"#;
             print(text: Text) -> Address = r#"sqlite3MPrintf(it->db, "%s", text)"#;
@@ -439,10 +469,17 @@ structures! {
     }
 
     /// A program for SQLite's virtual machine, which is what a prepared statement is.
-    Vdbe = "Vdbe" {
+    Vdbe = "Vdbe" @ 312 | 328 {
         fields {
             first_op: Address = "aOp" @ 136;
             pub next_address: i32 = "nOp" @ 144;
+            first_register: Address = "aMem" @ 104;
+            register_count: i32 = "nMem" @ 36;
+            first_argument: Address = "aVar" @ 128;
+            argument_count: i16 = "nVar" @ 32;
+            cursors: Address = "apCsr" @ 120;
+            first_result: Address = "pResultRow" @ 160;
+            result_count: u16 = "nResColumn" @ 192 | 204;
             first_trigger: Option<SubProgram> = "pProgram" @ 296 | 312;
         }
         calls {
@@ -554,7 +591,7 @@ constants! {
     }
     // Instructions.
     u8 {
-        OP_AddImm = 87, OP_BitAnd = 103, OP_BitOr = 104, OP_Cast = 89, OP_Column = 95,
+        OP_AddImm = 87, OP_BitAnd = 103, OP_BitOr = 104, OP_Cast = 89, OP_Close = 123, OP_Column = 95,
         OP_Copy = 81, OP_Eq = 54, OP_FkIfZero = 50, OP_GetSubtype = 185, OP_Goto = 9,
         OP_IdxGT = 41, OP_IdxRowid = 144, OP_If = 16, OP_IfNot = 17, OP_IfPos = 60,
         OP_Insert = 129, OP_Integer = 72, OP_IsNull = 51, OP_MakeRecord = 98, OP_Ne = 53,
@@ -588,7 +625,7 @@ constants! {
         COLFLAG_STORED = 64, COLFLAG_VIRTUAL = 32, MEM_Blob = 16, MEM_Int = 4,
         MEM_IntReal = 32, MEM_Null = 1, MEM_Real = 8, MEM_Str = 2, MEM_Term = 512,
         MEM_TypeMask = 3519, MEM_Zero = 1024, SQLITE_JUMPIFNULL = 16, SQLITE_NOTNULL = 144,
-        TERM_VIRTUAL = 2,
+        SQLITE_NULLEQ = 128, TERM_VIRTUAL = 2,
     }
     // Flags of expressions, queries, tables, functions and connections.
     u32 {
@@ -596,7 +633,7 @@ constants! {
         EP_OuterON = 1, EP_WinFunc = 16777216, EP_xIsSelect = 4096, SF_Converted = 65536,
         SF_Distinct = 1, SF_Recursive = 8192, SQLITE_FUNC_CASE = 8, SQLITE_FUNC_LIKE = 4,
         SQLITE_SUBTYPE = 1048576, TF_Ephemeral = 16384, TF_HasGenerated = 96,
-        TF_WithoutRowid = 128,
+        TF_HasStat1 = 16, TF_WithoutRowid = 128,
     }
     u64 {
         SQLITE_IgnoreChecks = 512,

@@ -61,6 +61,19 @@ impl Db {
         self.main().btree().filter(|_| state == ffi::SQLITE_TXN_WRITE)
     }
 
+    /// Frees the main file's cached pages, one by one, unless some are in use.
+    pub fn free_pages(self) {
+        let Some(pager) = self.main().btree().map(|it| it.pager()) else { return };
+        let cache = pager.cache();
+        if cache.is_alone() && cache.count() == cache.unused_count() {
+            // SAFETY: the list of unused pages has that many, and no other connection's.
+            (0..cache.count()).for_each(|_| unsafe { cache.free_oldest() });
+            cache.highest_number_mut().set(0);
+            // With nothing cached, the next read needn't ask whether the file has changed.
+            pager.has_read_mut().set(false);
+        }
+    }
+
     /// Returns the root page that has moved to `root`, or zero.
     pub fn drop_tree(self, root: i32) -> rusqlite::Result<i32> {
         let (mut moved, btree) = (0, self.written_btree());

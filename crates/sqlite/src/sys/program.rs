@@ -61,6 +61,7 @@ impl Vdbe {
     /// # Safety
     ///
     /// The statement must be live.
+    #[inline]
     pub unsafe fn from_raw(statement: NonNull<ffi::sqlite3_stmt>) -> Self {
         Self(statement.cast())
     }

@@ -80,6 +80,12 @@ impl Index {
         self.columns().take(self.key_count().into())
     }
 
+    /// Of all its rows, and then for each field of its key.
+    pub fn estimates(self) -> Array<Field<i16>> {
+        // SAFETY: the index has so many.
+        unsafe { Array::new(self.first_estimate(), self.key_length() + 1) }
+    }
+
     pub fn key_collations(self) -> Array<Field<Text>> {
         // SAFETY: each field has one.
         unsafe { Array::new(self.first_collation(), self.key_count()) }

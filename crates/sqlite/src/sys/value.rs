@@ -1,10 +1,10 @@
 //! Values in a running statement, and the records that hold them.
 
 use super::*;
-use rusqlite::ffi;
+use rusqlite::{ffi, types::ValueRef};
 use std::cell::UnsafeCell;
 use std::mem::MaybeUninit;
-use std::ptr::null_mut;
+use std::{ptr::null_mut, slice};
 
 impl Value {
     #[inline]
@@ -29,6 +29,38 @@ impl Value {
         self.flags().has(MEM_Str | MEM_Blob).then(|| self.length())
     }
 
+    /// # Safety
+    ///
+    /// The value must be live.
+    #[inline]
+    pub unsafe fn from_raw(value: NonNull<ffi::sqlite3_value>) -> Self {
+        Self(value.cast())
+    }
+
+    /// # Safety
+    ///
+    /// It must stay valid and unchanged for `'a`.
+    #[inline(always)]
+    #[allow(non_upper_case_globals, reason = "they have SQLite's names")]
+    pub unsafe fn borrow<'a>(self) -> ValueRef<'a> {
+        let kinds = MEM_Null | MEM_Str | MEM_Int | MEM_Real | MEM_Blob | MEM_IntReal | MEM_Zero;
+        // SAFETY: as the caller promises, and the flags say which of its parts are set.
+        unsafe {
+            let bytes = || match self.length() {
+                0 => &[],
+                length => slice::from_raw_parts(self.start(), length as usize),
+            };
+            match self.flags() & kinds {
+                MEM_Null => ValueRef::Null,
+                MEM_Int => ValueRef::Integer(self.as_integer()),
+                MEM_Real => ValueRef::Real(self.as_real()),
+                MEM_Str if self.encoding() == ffi::SQLITE_UTF8 as u8 => ValueRef::Text(bytes()),
+                MEM_Blob => ValueRef::Blob(bytes()),
+                _ => ask_sqlite(self.0.as_ptr().cast()),
+            }
+        }
+    }
+
     /// Whether an expression is a constant that has this value under an affinity.
     pub fn equals_constant(self, db: Db, expr: Option<Expr>, affinity: u8) -> bool {
         let mut constant = None::<Self>;
@@ -40,6 +72,53 @@ impl Value {
             constant.free();
             is_equal
         }
+    }
+}
+
+/// For a value that has several forms at once, or that must be converted first.
+///
+/// # Safety
+///
+/// As for [`Value::borrow`].
+#[cold]
+unsafe fn ask_sqlite<'a>(value: *mut ffi::sqlite3_value) -> ValueRef<'a> {
+    // SAFETY: as the caller promises. The length is asked for after the bytes, as SQLite requires.
+    unsafe {
+        let bytes = |start: *const u8| match start.is_null() {
+            true => &[],
+            false => slice::from_raw_parts(start, ffi::sqlite3_value_bytes(value) as usize),
+        };
+        match ffi::sqlite3_value_type(value) {
+            ffi::SQLITE_INTEGER => ValueRef::Integer(ffi::sqlite3_value_int64(value)),
+            ffi::SQLITE_FLOAT => ValueRef::Real(ffi::sqlite3_value_double(value)),
+            ffi::SQLITE_TEXT => ValueRef::Text(bytes(ffi::sqlite3_value_text(value))),
+            ffi::SQLITE_BLOB => ValueRef::Blob(bytes(ffi::sqlite3_value_blob(value).cast())),
+            _ => ValueRef::Null,
+        }
+    }
+}
+
+impl Vdbe {
+    pub const OWN_BYTES: usize = Self::BYTES;
+
+    /// The start and size of each array that a run touches.
+    #[inline]
+    pub fn arrays(self) -> [(*const u8, usize); 4] {
+        [
+            (self.first_argument(), self.argument_count() as usize * Value::BYTES),
+            (self.first_op(), self.next_address() as usize * Instruction::BYTES),
+            (self.first_register(), self.register_count() as usize * Value::BYTES),
+            (self.cursors(), size_of::<Address>()),
+        ]
+    }
+
+    /// # Safety
+    ///
+    /// The program must be at a row.
+    #[inline]
+    pub unsafe fn row(self) -> Array<Value> {
+        // SAFETY: as the caller promises.
+        unsafe { Array::new(self.first_result(), self.result_count()) }
     }
 }
 

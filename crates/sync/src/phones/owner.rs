@@ -4,25 +4,35 @@ use super::definition::{PrimaryKey, key_test};
 use serde::Serialize;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Schema, Table};
-use tidewater_model::{ColumnId, TableId, Value};
+use tidewater_model::{ColumnId, TableId, Value, Version};
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::quote;
-use tidewater_schema::{OwnerStep, SyncRule, SyncRules, sync_rules};
+use tidewater_schema::{App, OwnerStep, SyncRule, SyncRules, sync_rules};
 
 /// The rules of a database's version. Those of a phone's version would let a user choose the most generous.
 pub struct Ruling {
     rules: SyncRules,
-    version: Arc<AppVersion>,
+    /// From the phone's version to the database's.
+    versions: Vec<Arc<AppVersion>>,
 }
 
 impl Ruling {
-    pub fn of(version: Arc<AppVersion>) -> tidewater_model::Result<Self> {
-        Ok(Self { rules: sync_rules(&version)?, version })
+    pub fn of(
+        app: &App,
+        phones: Version,
+        ruling: Arc<AppVersion>,
+    ) -> tidewater_model::Result<Self> {
+        let rules = sync_rules(&ruling)?;
+        let earlier = app.between(phones, ruling.version).filter(|it| it.version < ruling.version);
+        let earlier = Vec::from_iter(earlier);
+        Ok(Self { rules, versions: [earlier, vec![ruling]].concat() })
     }
 
-    /// Whether a step of an earlier version compares values as this one does.
+    /// Whether a step of the phone's version compares values as its table is stored. The last version
+    /// that has the table decides that, even if a later one has dropped it.
     fn agrees_with(&self, step: &OwnerStep<'_>, is_parent: bool) -> bool {
-        let Some(table) = self.version.schema.table(step.table.id) else { return true };
+        let stored = self.versions.iter().rev().find_map(|it| it.schema.table(step.table.id));
+        let Some(table) = stored else { return true };
         OwnerStep::new(table, step.column.id).is_some_and(|it| it.affinity == step.affinity)
             && (!is_parent || PrimaryKey::of(table) == PrimaryKey::of(step.table))
     }

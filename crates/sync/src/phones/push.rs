@@ -154,7 +154,7 @@ impl Phones {
         let stored = [standing.version, standing.newest.0].into_iter().filter(|it| *it > spoken);
         let stored = stored.filter_map(|it| app.version(it)).collect();
         let ruling = app.version(spoken.max(standing.version)).filter(|_| caller.user.is_some());
-        let rules = ruling.map(Ruling::of).transpose()?;
+        let rules = ruling.map(|it| Ruling::of(&app, spoken, it)).transpose()?;
         let (spoken, user) = (app.version(spoken), caller.user.clone().map(|it| (it, rules)));
         Ok(Speller { spoken, stored, own, later, user, met: Default::default() })
     }

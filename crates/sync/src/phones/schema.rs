@@ -92,7 +92,8 @@ impl FileSchema {
                 .push(index.sql.clone());
         }
         let (mut tables, mut described) = (BTreeMap::new(), Vec::new());
-        let rules = newest.clone().filter(|_| is_for_user).map(Ruling::of).transpose()?;
+        let rules = newest.clone().filter(|_| is_for_user);
+        let rules = rules.map(|it| Ruling::of(app, version, it)).transpose()?;
         for table in shown.tables.iter().chain(&own.tables).filter(|it| is_synced(it)) {
             let share = rules.as_ref().map_or(Ok(Share::Whole), |it| Share::of(it, &shown, table));
             let (owner, barred) = match share.map_err(|why| Code::Conflict.error(why))? {

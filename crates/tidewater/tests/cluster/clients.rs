@@ -78,7 +78,10 @@ fn http2_has_the_limits_and_the_routes_of_http1() {
 
 #[test]
 fn the_package_finds_leaders_and_sends_again_only_what_is_safe() {
-    run("js", &["node", "--test", "js/package.test.js"]);
+    run(
+        "js",
+        &["node", "--test", "js/package.test.js", "js/keepers.test.js", "js/standing.test.js"],
+    );
 }
 
 #[test]

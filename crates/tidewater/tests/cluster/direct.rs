@@ -7,6 +7,7 @@ use client::{Direct, dial, sql};
 use rustix::process::Signal;
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_dev::{Client, Cluster};
 use tidewater_direct::{FromClient, Head, Mode, Sql, Statement};
@@ -286,6 +287,50 @@ fn thousands_of_requests_at_once_and_large_replies_all_arrive_whole() {
         assert!(many.rows.len() == 5000 && many.rows.iter().all(|it| it.2 == [7.into()]));
     }
     assert_eq!(client.sql("acme", "SELECT count(*) FROM t").unwrap(), json!([[6000]]));
+}
+
+#[test]
+fn an_overload_is_refused_on_the_loop_and_spares_an_open_transaction() {
+    let (_cluster, client, home, _) = start(&[]);
+    let (costly, is_over) =
+        (format!("{COUNT} SELECT i FROM n LIMIT 1 OFFSET 2000"), AtomicBool::new(false));
+    let flood = || {
+        let (mut direct, mut out) = (Direct::open(&home), 0);
+        while out > 0 || !is_over.load(Relaxed) {
+            while out < 900 && !is_over.load(Relaxed) {
+                direct.start_run("acme", Mode::Alone, vec![sql(&costly)]);
+                out += 1;
+            }
+            let reply = direct.next_reply();
+            out -= 1;
+            assert!(reply.code() == "OK" || reply.json()["overloaded"] == true, "{reply:?}");
+            assert!(["OK", "UNAVAILABLE"].contains(&&*reply.code()), "{reply:?}");
+        }
+    };
+    let (mut direct, mut baton) = (Direct::open(&home), Json::Null);
+    let mut step = |text: &str| {
+        let body = json!({"baton": baton, "requests": [execute(text)]});
+        let mut reply = direct.post("/db/acme/v2/pipeline", &body).json();
+        baton = reply["baton"].take();
+        reply["results"][0]["type"] == "ok"
+    };
+    assert!(step("BEGIN IMMEDIATE"));
+    let count = |name| metric(&client, &home, name);
+    let in_tasks = count("tidewater_requests_left_to_tasks_total");
+    let mut steps = Vec::new();
+    std::thread::scope(|scope| {
+        (0..4).for_each(|_| _ = scope.spawn(flood));
+        while count("tidewater_requests_shed_total") < 5000.0 && !steps.contains(&false) {
+            steps.push(step("INSERT INTO t DEFAULT VALUES"));
+        }
+        steps.push(step("COMMIT"));
+        is_over.store(true, Relaxed);
+    });
+    assert!(!steps.contains(&false), "{steps:?}");
+    assert!(count("tidewater_shed_requests_total") > 0.0);
+    assert_eq!(count("tidewater_requests_left_to_tasks_total"), in_tasks);
+    let rows = direct.run("acme", "SELECT count(*) FROM t");
+    assert_eq!(rows.values(), [Value::from(steps.len() as i64 - 1)]);
 }
 
 #[test]

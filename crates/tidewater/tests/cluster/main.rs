@@ -26,6 +26,7 @@ mod history;
 mod homes;
 mod lake;
 mod large_pasts;
+mod large_regions;
 mod large_restores;
 mod large_upgrades;
 mod leases;

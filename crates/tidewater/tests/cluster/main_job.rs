@@ -59,6 +59,18 @@ fn the_benchmark_compares_two_kinds_of_client_in_turns() {
 }
 
 #[test]
+fn the_real_app_gets_right_answers_through_the_real_package_from_memory() {
+    crate::clients::install("js");
+    let program = repository().join("tests/clients/js/app-server.js");
+    let package = ["--package", program.to_str().unwrap(), "--in-memory"];
+    let report = bench(&[&["--seconds", "3", "--rows", "20"], &package[..]].concat())();
+    for count in ["wrong", "unknown", "refused"] {
+        assert_eq!(report[count], 0, "{report}");
+    }
+    assert!(report["writes_per_second"].as_f64().unwrap() > 0.0, "{report}");
+}
+
+#[test]
 fn the_benchmarks_orm_traffic_gets_right_answers() {
     let report = bench(&["--seconds", "3", "--regions", "1", "--traffic", "orm"])();
     for count in ["wrong", "unknown", "refused"] {

@@ -181,7 +181,11 @@ fn a_lake_node_with_no_version_in_its_folder_exits_at_a_head_that_is_too_new() {
     });
     names(&cluster).iter().for_each(|node| cluster.kill(node).unwrap());
     start_as(&cluster, "store", OLD).unwrap();
-    std::fs::remove_file(cluster.dir().join(lake).join("version")).unwrap();
+    // The node writes this file a moment after it learns the version, so it may have been killed first.
+    let version = cluster.dir().join(lake).join("version");
+    if version.exists() {
+        std::fs::remove_file(version).unwrap();
+    }
     let objects = files(&cluster.dir().join("store/objects"));
     let said = refusal(&cluster, lake, "1-2");
     assert!(said.contains("`head`, as it is of cluster version 3"), "{said}");

@@ -235,6 +235,17 @@ test("a dropped table's rule can be taken back", async () => {
   assert.doesNotMatch(ann.pulled.join(), /tags/);
 });
 
+test("a dropped table's rule can be taken back although its name is used again", async () => {
+  const w = await fill(await workspace(SCHEMA));
+  await w.publish(`PRAGMA sync = 'tags none'; DROP TABLE tags;
+    CREATE TABLE tags (id TEXT PRIMARY KEY, who TEXT); PRAGMA sync = 'tags by who'`);
+  await w.office("INSERT INTO tags VALUES ('hers', 'ann'), ('his', 'bo')");
+  const [old, updated] = [await phoneOf(w, "ann"), await phoneOf(w, "ann", 2)];
+  await Promise.all([old.sync(), updated.sync()]);
+  assert.doesNotMatch(old.pulled.join(), /tags/);
+  assert.deepEqual(await idsOn(updated, ["tags"]), ["hers"]);
+});
+
 for (const [before, after, first, second] of [
   ["INT", "TEXT", "1", "'01'"],
   ["TEXT COLLATE NOCASE", "TEXT", "'a'", "'A'"],
@@ -257,6 +268,9 @@ for (const [before, after, first, second] of [
     await whole.execute("DELETE FROM jobs");
     assert.deepEqual(await rejections(whole), ["NOT_WRITABLE"]);
     assert.deepEqual(await w.office("SELECT tech FROM jobs ORDER BY 1"), [["ann"], ["bo"]]);
+    await w.publish("DROP TABLE visits; DROP TABLE jobs");
+    const fresh = await phoneOf(w, "ann");
+    await assert.rejects(fresh.sync(), { code: "CONFLICT", message: /update the app/ });
   });
 }
 

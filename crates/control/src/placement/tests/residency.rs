@@ -83,7 +83,9 @@ fn a_voter_outside_is_replaced_though_the_edge_that_was_to_replace_it_died() {
     let World { layout, config, gone, distances, .. } = &world;
     let (up, led) =
         (&BTreeSet::from_iter(ids(&[1, 2, 3, 5, 6])), &[(group, ids(&[1, 5, 3]))].into());
-    let changes = Placement { layout, config, is_agreed: true, up, led, gone, distances }.changes();
+    let loops = &BTreeMap::new();
+    let changes =
+        Placement { layout, config, is_agreed: true, up, led, gone, distances, loops }.changes();
     assert_eq!(changes, [Change::Members { group, from, to: ids(&[1, 3, 2]) }]);
 }
 

@@ -32,6 +32,7 @@ fn groups_are_in_as_many_zones_as_are_up_through_drains_deaths_and_additions() {
         let mut world =
             World::on_hosts(&[String::from_iter(hosts.by_ref().take(4 + below(3)))], &[]);
         (1..=world.layout.nodes.len()).for_each(|id| world.set_zone(id, zones[below(zones.len())]));
+        world.loops = (seed % 4 == 0).then_some(1);
         for _ in 0..6 {
             world.gone.clear();
             world.layout.nodes.values_mut().for_each(|node| node.state = NodeState::Active);

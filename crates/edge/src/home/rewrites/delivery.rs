@@ -74,7 +74,7 @@ impl Home<'_> {
                 }
                 home.log_ready(ready);
                 home.leader.log.add_weight(weight);
-                home.env.room.buffered += weight;
+                home.env.room.buffered.add(weight);
                 home.delivery().note_part_buffered(key, weight);
                 home.deliver();
             });
@@ -147,16 +147,28 @@ impl Home<'_> {
         u64::from(new.stored.extent.pages - filed.pages) * PAGE_BYTES as u64
     }
 
+    /// Pages wait in memory for a checkpoint, so they go no faster than checkpoints do. One
+    /// that is under way is paced by what is applied meanwhile, so it must be told to hurry.
+    pub(in crate::home) fn must_pages_wait(&mut self, db: DbId) -> bool {
+        let most = 2 * self.env.config.checkpoint_bytes;
+        let must = self.env.applied_bytes.total() > most || self.unwritten_bytes(db) > most;
+        self.env.wants_checkpoint |= must;
+        must
+    }
+
+    /// To serve the new file, the leader must load whatever it lacks into memory.
+    pub(in crate::home) fn must_swap_wait(&mut self, db: DbId) -> bool {
+        let must = self.unwritten_bytes(db) > (WHOLE_PARCELS * self.env.config.parcel_bytes) as u64;
+        self.env.wants_checkpoint |= must;
+        must
+    }
+
     fn read_pages(&mut self) {
         if let Some(why) = self.lacks_room(0) {
             return self.abandon_rewrite(&why);
         }
         let (db, parcel_bytes) = (self.running().db, self.env.config.parcel_bytes);
-        // Pages wait in memory for a checkpoint, so they go no faster than checkpoints do. One
-        // that is under way is paced by what is applied meanwhile, so it must be told to hurry.
-        let most = 2 * self.env.config.checkpoint_bytes;
-        if self.env.applied_bytes > most || self.unwritten_bytes(db) > most {
-            self.env.wants_checkpoint = true;
+        if self.must_pages_wait(db) {
             return;
         }
         let Some(Range { start: mut next, end: count }) = self.delivery().pages_to_read() else {
@@ -207,12 +219,9 @@ impl Home<'_> {
         }
     }
 
-    /// To serve the new file, the leader must load whatever it lacks into memory.
     fn swap_once_settled(&mut self) {
         let upgrade = self.running();
-        if self.unwritten_bytes(upgrade.db) > (WHOLE_PARCELS * self.env.config.parcel_bytes) as u64
-        {
-            self.env.wants_checkpoint = true;
+        if self.must_swap_wait(upgrade.db) {
             return;
         }
         let (db, position) = (upgrade.db, upgrade.position);

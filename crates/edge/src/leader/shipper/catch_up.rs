@@ -29,7 +29,8 @@ impl CatchUp {
     pub fn begin_round(&mut self, env: &Env, unsent: Range<u64>, waited: Duration, gap: Duration) {
         let new = unsent.end - self.end.replace(unsent.end).unwrap_or(unsent.end);
         let old = unsent.end.saturating_sub(unsent.start + new);
-        let by_bytes = env.room.buffered as f64 / env.config.catch_up_bytes_per_second as f64;
+        let by_bytes =
+            env.room.buffered.total() as f64 / env.config.catch_up_bytes_per_second as f64;
         let seconds = by_bytes.min((waited / SPEED).min(LONGEST).as_secs_f64());
         let gap = gap.min(2 * env.config.ship_every).as_secs_f64();
         self.pace = if old == 0 { 0.0 } else { self.pace.max(old as f64 / seconds.max(gap)) };

@@ -79,7 +79,7 @@ impl Cursor {
     /// The queue's part of the widening is that of its `backlog` in the node's buffer.
     pub fn limit_widening(&mut self, env: &Env, backlog: u64) {
         let most = WIDENING_PARCELS * env.config.parcel_bytes as u64;
-        let part = backlog as f64 / env.room.buffered.max(backlog).max(1) as f64;
+        let part = backlog as f64 / env.room.buffered.total().max(backlog).max(1) as f64;
         self.widening = self.widening.min((most as f64 * part) as u64);
     }
 

@@ -121,6 +121,16 @@ impl SpoolRead {
     }
 }
 
+/// How long it is since the clock last passed a multiple of `every`. All of a node's groups go by that, and
+/// not by timers of their own, so that they share their messages and syncs.
+pub fn since_tick(env: &Env, every: Duration) -> Duration {
+    Duration::from_nanos(env.now.steady.as_nanos().checked_rem(every.as_nanos()).unwrap_or(0) as u64)
+}
+
+fn has_ticked(env: &Env, since: Duration, every: Duration) -> bool {
+    env.since(since) > since_tick(env, every)
+}
+
 impl Shipper {
     pub fn has_told_retired(&self) -> bool {
         self.told_retired
@@ -154,7 +164,7 @@ impl Shipper {
     /// Each queue's next records, if a round of shipping is due.
     pub fn gather_if_due(&mut self, env: &Env, replica: &Replica) -> Gathered {
         let (gap, mut gathered) = (env.since(self.last_shipped), Gathered::default());
-        if gap < env.config.ship_every {
+        if !has_ticked(env, self.last_shipped, env.config.ship_every) {
             return gathered;
         }
         self.last_shipped = env.now.steady;
@@ -297,7 +307,7 @@ impl Shipper {
         let is_lost = self.contact.is_none() || env.ingesters.is_empty();
         let in_flight = self.flights.values().filter(|flight| !flight.has_records()).count();
         let is_due = self.contact.is_none() && in_flight == 0
-            || env.since(self.last_news) >= NEWS_EVERY && in_flight < NEWS_IN_FLIGHT;
+            || has_ticked(env, self.last_news, NEWS_EVERY) && in_flight < NEWS_IN_FLIGHT;
         let has_begun_again = env.raft.vouched_incarnation(replica.id) != self.told_incarnation;
         if !is_due || !(news.is_some() || has_versions || is_lost || has_begun_again) {
             return;

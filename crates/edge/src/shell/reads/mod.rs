@@ -32,7 +32,7 @@ pub struct Reads {
 
 impl Reads {
     pub fn new(disk: Arc<RealDisk>, poller: &Poller) -> io::Result<Self> {
-        let sockets = poller.sockets(Owner::Disk)?;
+        let sockets = poller.sockets(Owner::Disk);
         let ring = std::env::var_os(NO_IO_URING).is_none().then(|| Ring::new(&sockets));
         let ring = ring.transpose().unwrap_or_else(|error| {
             tracing::info!(%error, "io_uring can't be used, so threads will read cold pages");

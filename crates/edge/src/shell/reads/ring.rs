@@ -4,6 +4,7 @@
 #![allow(unsafe_code, reason = "io_uring has no safe interface")]
 
 use crate::{FinishedRead, Read};
+use bytes::Bytes;
 use io_uring::{IoUring, opcode, types::Fd};
 use mio::unix::SourceFd;
 use slab::Slab;
@@ -24,6 +25,9 @@ pub struct Ring {
 struct Started {
     read: Read,
     buffer: Vec<u8>,
+    /// Where the kernel starts to write in it, and how much of that comes before the wanted bytes.
+    padding: usize,
+    skipped: usize,
     /// Shows a disk that hangs, until all the reads of one turn have ended.
     _call: Arc<OpenCall>,
 }
@@ -47,12 +51,20 @@ impl Ring {
     pub fn submit(&mut self, reads: &mut VecDeque<Read>, call: OpenCall) -> io::Result<()> {
         let (call, mut queue) = (Arc::new(call), self.ring.submission());
         for read in reads.drain(..reads.len().min(DEPTH as usize - self.started.len())) {
-            let (mut buffer, place) =
-                (Vec::with_capacity(read.length()), self.started.vacant_entry());
-            let file = Fd(read.file.descriptor().map_or(-1, |it| it.as_raw_fd()));
-            let entry = opcode::Read::new(file, buffer.as_mut_ptr(), read.length() as u32);
-            let entry = entry.offset(read.offset()).build().user_data(place.key() as u64);
-            place.insert(Started { read, buffer, _call: call.clone() });
+            let direct = read.file.direct_descriptor().filter(|_| read.is_direct);
+            let (file, unit) =
+                direct.map_or((read.file.descriptor(), 1), |(it, unit)| (Some(it), unit));
+            let (file, skipped) =
+                (Fd(file.map_or(-1, |it| it.as_raw_fd())), read.offset() as usize % unit);
+            let length = (skipped + read.length()).next_multiple_of(unit);
+            let mut buffer = Vec::<u8>::with_capacity(length + unit - 1);
+            let padding = buffer.as_ptr().addr().next_multiple_of(unit) - buffer.as_ptr().addr();
+            buffer.resize(padding, 0);
+            let start = buffer.spare_capacity_mut().as_mut_ptr().cast();
+            let entry = opcode::Read::new(file, start, length as u32)
+                .offset(read.offset() - skipped as u64);
+            let started = Started { read, buffer, padding, skipped, _call: call.clone() };
+            let entry = entry.build().user_data(self.started.insert(started) as u64);
             // SAFETY: `started` keeps the file open and the buffer untouched until the kernel reports
             // the read's end. If the ring goes first, the buffer is never freed.
             unsafe { queue.push(&entry) }.expect("no more are started than the queue holds");
@@ -71,13 +83,14 @@ impl Ring {
     /// A read that has ended, or as the error, one that gave less than it should.
     pub fn take(&mut self) -> Option<Result<FinishedRead, Read>> {
         let end = self.ring.completion().next()?;
-        let Started { read, mut buffer, .. } = self.started.remove(end.user_data() as usize);
-        if usize::try_from(end.result()) != Ok(read.length()) {
+        let Started { read, mut buffer, padding, skipped, .. } =
+            self.started.remove(end.user_data() as usize);
+        if !usize::try_from(end.result()).is_ok_and(|it| it >= skipped + read.length()) {
             return Some(Err(read));
         }
         // SAFETY: the buffer was made with room for that many bytes, and the kernel has written them.
-        unsafe { buffer.set_len(read.length()) };
-        Some(Ok(read.succeed(buffer.into())))
+        unsafe { buffer.set_len(padding + skipped + read.length()) };
+        Some(Ok(read.succeed(Bytes::from(buffer).slice(padding + skipped..))))
     }
 
     /// Closes the ring, and gives the reads that have not been taken.

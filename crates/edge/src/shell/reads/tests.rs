@@ -1,5 +1,5 @@
 //! Each test runs with threads, and with a ring if this machine allows one. It does so on the file
-//! system of temporary files, and in memory.
+//! system of temporary files, and in memory. Reads at even offsets are direct, where that can be done.
 
 use super::*;
 use crate::home::ReadId;
@@ -30,7 +30,7 @@ fn in_each_way(test: impl Fn(&mut Rig)) {
         disk.replace("pack", &Vec::from_iter((0..FILE_BYTES).map(byte_at))).unwrap();
         let file = disk.open_scattered("pack").unwrap();
         fadvise(file.descriptor().unwrap(), 0, None, Advice::DontNeed).unwrap();
-        let ring = wants_ring.then(|| Ring::new(&poller.sockets(Owner::Disk).unwrap()).ok());
+        let ring = wants_ring.then(|| Ring::new(&poller.sockets(Owner::Disk)).ok());
         let reads = Reads::with(disk.clone(), &poller, ring.flatten());
         test(&mut Rig { disk, file, poller, reads });
     }
@@ -39,7 +39,7 @@ fn in_each_way(test: impl Fn(&mut Rig)) {
 impl Rig {
     fn push(&mut self, offset: u32, bytes: u32) {
         let id = ReadId::for_test(Span { pack: 1, offset, bytes });
-        self.reads.push(Read { id, file: self.file.clone() });
+        self.reads.push(Read { id, file: self.file.clone(), is_direct: offset.is_multiple_of(2) });
     }
 
     /// Takes turns as a loop does, so it fails if the end of a read doesn't wake it.

@@ -72,7 +72,8 @@ pub fn accept(
         let wire = Wire::new(upgraded, databases.admission.hold(NO_DATABASE)).await;
         let route =
             Route { unsent: Unsent::new(&target.name), databases, target, forward, resends };
-        let (socket, calls) = (Socket::default(), FuturesUnordered::new());
+        let socket = if resends { Socket::pooled() } else { Socket::default() };
+        let calls = FuturesUnordered::new();
         let (route, seat, token, closing_since) = (&route, &*seat, None, None);
         Conversation {
             route,
@@ -124,12 +125,10 @@ impl Route {
         if may_only_read {
             rights.access = Access::ReadOnly;
         }
-        let admitted = self.databases.admission.admit(&self.target.name)?;
-        let mut reply = self
-            .databases
-            .run(&admitted, &self.target, &rights, self.forward, request, None)
-            .await?
-            .reply;
+        let admitted = self.databases.admission.reserve(&self.target.name)?;
+        admitted.check(self.target.moment.is_none(), || request.session.transaction.is_some())?;
+        let mut reply =
+            self.databases.run(&self.target, &rights, self.forward, request, None).await?.reply;
         if may_only_read {
             resending::explain_refusals(&mut reply.results);
         }

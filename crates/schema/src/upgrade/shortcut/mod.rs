@@ -15,9 +15,9 @@ use super::change_counters::ChangeCounters;
 use super::keys::TouchedKeys;
 use super::touched::Touched;
 use super::{Inputs, Recorder, Repeatable, SortedChanges, misfit, steps};
-use crate::Lens;
 use crate::plan::TransactionEnd;
 use crate::sql::quote;
+use crate::{Captured, Lens};
 use edits::Anchors;
 pub(super) use edits::Edits;
 use narrowing::Narrowing;
@@ -40,8 +40,8 @@ pub struct Shortcut {
     anchors: Anchors,
     /// One for each of the route's legs, with all that is needed of it. None describes the whole schema.
     legs: Vec<SurveyedLeg>,
-    /// The tables that may have been written, as they are in the end.
-    written: Option<Part>,
+    /// The tables that may have been written, as they are in the end, and a lens that captures those.
+    written: (Part, Lens),
     counters: Part,
 }
 
@@ -89,18 +89,21 @@ impl Shortcut {
             let reach = leg.writes.as_ref().map_or(0, |it| 4 * it.reach.bytes());
             leg.edits.bytes() + reach + parts.map(Part::bytes).sum::<usize>()
         };
-        self.legs.iter().map(of_leg).chain(self.written.iter().map(Part::bytes)).sum()
+        self.legs.iter().map(of_leg).sum::<usize>() + 4 * self.written.0.bytes()
     }
 
-    /// `route` is the one that it was made from.
+    /// Whether `sqlite_sequence` may change.
+    pub fn counts(&self) -> bool {
+        self.legs.iter().any(|it| it.writes.is_some() || !it.dropped_counters.is_empty())
+    }
+
     pub fn take(
         &self,
-        route: &Route,
         lend: &Lender<'_>,
         inputs: &Inputs,
         recorder: &mut dyn Recorder,
-    ) -> rusqlite::Result<Changes> {
-        let mut touched = Touched(TouchedKeys::Memory(Default::default()));
+        WrittenRows(touched): &mut WrittenRows,
+    ) -> rusqlite::Result<()> {
         for surveyed in &self.legs {
             for (narrowing, part) in &surveyed.narrowed {
                 lend(part, &mut |connection| narrowing.run(connection))?;
@@ -119,13 +122,63 @@ impl Shortcut {
                 lend(part, &mut |it| it.prepare_cached(&fill)?.execute([]).map(drop))?;
             }
             if let Some(writes) = &surveyed.writes {
-                lend(&writes.reach, &mut |it| write(it, writes, inputs, recorder, &mut touched))?;
+                lend(&writes.reach, &mut |it| write(it, writes, inputs, recorder, touched))?;
             }
         }
-        let (mut changes, own) = (SortedChanges::default(), recorder.own_tables());
-        if let Some(part) = &self.written {
-            let lens = Some(&*route.end.lens);
-            lend(part, &mut |it| touched.changes(it, lens, &own, &mut |row| changes.add(row)))?;
+        Ok(())
+    }
+
+    /// What it has done to the rows, if it was the only one taken.
+    pub fn changes(
+        &self,
+        rows: &WrittenRows,
+        lend: &Lender<'_>,
+        own: &[Captured],
+    ) -> rusqlite::Result<Changes> {
+        rows.read(lend, (&self.written.0, &self.written.1), own)
+    }
+}
+
+/// The rows that one shortcut has touched, or several in turn.
+pub struct WrittenRows(Touched<'static>);
+
+impl Default for WrittenRows {
+    fn default() -> Self {
+        Self(Touched(TouchedKeys::Memory(Default::default())))
+    }
+}
+
+impl WrittenRows {
+    /// Their net changes, in a database that has come to the version of this lens.
+    pub fn changes(
+        &self,
+        lend: &Lender<'_>,
+        lens: &Lens,
+        own: &[Captured],
+    ) -> rusqlite::Result<Changes> {
+        let mut names = Vec::new();
+        for table in lens.tables().chain(own) {
+            names.extend(self.0.0.has_any(table.id)?.then_some(table.name.as_str()));
+        }
+        let mut part = Part::default();
+        if !names.is_empty() {
+            lend(&Part::default(), &mut |connection| {
+                part = Part::of_tables(&crate::text::read(connection)?, |it| names.contains(&it));
+                Ok(())
+            })?;
+        }
+        self.read(lend, (&part, lens), own)
+    }
+
+    fn read(
+        &self,
+        lend: &Lender<'_>,
+        (part, lens): (&Part, &Lens),
+        own: &[Captured],
+    ) -> rusqlite::Result<Changes> {
+        let mut changes = SortedChanges::default();
+        if part.tables().next().is_some() {
+            lend(part, &mut |it| self.0.changes(it, Some(lens), own, &mut |row| changes.add(row)))?;
         }
         Ok(changes.finish())
     }

@@ -13,16 +13,12 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use tidewater_model::{Error, Timestamp, Version};
 
-/// Each leg has a description of the whole schema. A route with more legs works them out again for each survey.
-const MOST_KEPT_LEGS: usize = 8;
+/// Each release that changes rows adds a leg, with a description of the whole schema.
+const MOST_IN_ONE_ROUTE: usize = 3;
 
 pub struct Route {
     pub(super) versions: [Version; 2],
-    kept: Option<Vec<Leg>>,
-    pub(super) end: Arc<NamedStorage>,
-    writes: bool,
-    drops_counters: bool,
-    drops_columns: bool,
+    pub(super) legs: Vec<Leg>,
 }
 
 /// A change of storage, and the writes that follow it.
@@ -53,6 +49,17 @@ pub(super) struct Writes {
 }
 
 impl Route {
+    /// Where each route of an upgrade ends. A long one stops at every release that changes rows, so that
+    /// all databases share its pieces, wherever they began and whichever version is the newest.
+    pub fn stops(app: &App, from: Version, to: Version) -> Vec<Version> {
+        let mut stops = Vec::from_iter(app.path(from, to).filter(|it| app.changes_rows(*it)));
+        if stops.len() <= MOST_IN_ONE_ROUTE {
+            stops.clear();
+        }
+        stops.extend((stops.last() != Some(&to)).then_some(to));
+        stops
+    }
+
     /// The error says why there is none.
     pub fn new(app: &App, from: Version, to: Version) -> rusqlite::Result<Self> {
         let mut later = app.path(from, to);
@@ -62,68 +69,33 @@ impl Route {
         require(!guards_heirs && !app.misses_defaults(from, to), "a version is flawed")?;
         require(!later.any(|it| partings::may_part(app, it)), "it alters a column")?;
 
-        let (mut kept, mut end) = (Some(Vec::new()), None);
-        let [mut writes, mut drops_counters, mut drops_columns] = [false; 3];
-        walk(app, [from, to], &mut |leg| {
-            writes |= leg.writes.is_some();
-            drops_counters |= !leg.losses.counters.is_empty();
-            drops_columns |= !leg.losses.columns.is_empty();
-            end = Some(leg.to.clone());
-            kept.take_if(|it| it.len() == MOST_KEPT_LEGS);
-            if let Some(kept) = &mut kept {
-                kept.push(leg);
-            }
-            Ok(())
-        })?;
-        let end = end.expect("a route has a leg");
-        Ok(Self { versions: [from, to], kept, end, writes, drops_counters, drops_columns })
+        Ok(Self { versions: [from, to], legs: legs(app, [from, to])? })
     }
 
-    pub(super) fn for_each_leg(
-        &self,
-        app: &App,
-        mut visit: impl FnMut(&Leg) -> rusqlite::Result<()>,
-    ) -> rusqlite::Result<()> {
-        match &self.kept {
-            Some(legs) => legs.iter().try_for_each(visit),
-            None => walk(app, self.versions, &mut |leg| visit(&leg)),
-        }
-    }
-
-    /// Whether it runs statements of a migration.
-    pub fn writes(&self) -> bool {
-        self.writes
-    }
-
-    /// Whether `sqlite_sequence` may change.
-    pub fn counts(&self) -> bool {
-        self.writes || self.drops_counters
+    pub(super) fn end(&self) -> &NamedStorage {
+        &self.legs.last().expect("a route has a leg").to
     }
 
     /// Whether a table loses columns, and so keeps root pages that the long way would change.
     pub fn drops_columns(&self) -> bool {
-        self.drops_columns
+        self.legs.iter().any(|it| !it.losses.columns.is_empty())
     }
 }
 
-/// Works out each leg in turn.
-fn walk(
-    app: &App,
-    [from, to]: [Version; 2],
-    visit: &mut dyn FnMut(Leg) -> rusqlite::Result<()>,
-) -> rusqlite::Result<()> {
+fn legs(app: &App, [from, to]: [Version; 2]) -> rusqlite::Result<Vec<Leg>> {
     let published = |version| app.version(version).ok_or_else(|| no_version(version));
     let named = |version| -> rusqlite::Result<_> {
         let published = published(version)?;
         let storage = Plan::storage_of(&published).map_err(unreadable)?;
         Ok(NamedStorage::new(storage, &published.schema, version))
     };
-    let mut reached = Arc::new(named(from)?);
+    let (mut reached, mut legs) = (Arc::new(named(from)?), Vec::new());
     let mut go_to = |next, writes| -> rusqlite::Result<()> {
         let from = std::mem::replace(&mut reached, Arc::new(next));
         let losses = losses(&from, &reached)?;
         let made = made(&from, &reached, &losses)?;
-        visit(Leg { from, to: reached.clone(), made, losses, writes })
+        legs.push(Leg { from, to: reached.clone(), made, losses, writes });
+        Ok(())
     };
     for version in app.path(from, to).filter(|it| app.changes_rows(*it)) {
         let running = published(version)?;
@@ -142,7 +114,8 @@ fn walk(
             go_to(next, (!writes.statements.is_empty()).then(|| writes.into()))?;
         }
     }
-    go_to(named(to)?, None)
+    go_to(named(to)?, None)?;
+    Ok(legs)
 }
 
 fn unreadable(error: Error) -> rusqlite::Error {

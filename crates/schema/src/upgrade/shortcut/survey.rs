@@ -27,7 +27,7 @@ impl Shortcut {
             HashMap::<_, _>::from_iter(tables.map(|it| (it.name.clone(), it.root_page)))
         };
         let first_roots = roots(&first);
-        route.for_each_leg(app, |leg| {
+        for leg in &route.legs {
             if legs.is_empty() {
                 own_names::check(&first, app, &leg.from.lens, route.versions)?;
             }
@@ -36,13 +36,14 @@ impl Shortcut {
             let stays = |(name, root)| first_roots.get(name).is_none_or(|it| it == root);
             require(roots(&rows).iter().all(stays), "a wanted table moves")?;
             for name in surveyed.writes.iter().flat_map(|it| it.reach.tables()) {
-                let of_app = leg.to.lens.table(name).map(|it| route.end.names.table(it.id));
+                let of_app = leg.to.lens.table(name).map(|it| route.end().names.table(it.id));
                 written.insert(of_app.unwrap_or_else(|| name.to_owned()));
             }
             legs.push(surveyed);
-            Ok(())
-        })?;
-        let written = route.writes().then(|| Part::of_tables(&rows, |it| written.contains(it)));
+        }
+        let written = Part::of_tables(&rows, |it| written.contains(it));
+        let lens = route.end().lens.capturing(written.tables());
+        let written = (written, lens);
         let part = Part::of_tables(&first, wanted);
         let counters = Part::of_tables(&first, |it| it == COUNTERS);
         let anchors = Anchors::new(first, legs.iter().map(|leg| &leg.edits));

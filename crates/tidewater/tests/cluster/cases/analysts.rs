@@ -16,6 +16,7 @@ cases! {
     numbered_rows_read_twice,
     numbers_of_a_sorted_subquery,
     promise_columns_have_their_declared_types,
+    promise_filter_on_cause_keeps_restated_rows_that_pass,
     promise_functions_that_fit_alone_refuse_each_other,
     promise_guarded_cast_still_meets_excluded_rows,
     promise_retained_snapshots_in_a_list_are_refused,

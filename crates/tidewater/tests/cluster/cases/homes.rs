@@ -11,6 +11,7 @@ cases! {
     promise_repeated_commit_is_told_that_its_logged_update_was_not_applied,
     promise_slow_read_that_looks_like_a_write_waits_for_a_transaction,
     promise_statement_after_a_read_only_transaction_is_refused fails with "the three statements got",
+    stop_chained_transactions_shut_out_other_writers,
     wrong_chained_batch_skips_its_second_half_with_no_error,
     wrong_chained_commit_is_given_another_writers_position,
     wrong_keyed_commit_that_was_applied_gets_conflict_when_repeated,

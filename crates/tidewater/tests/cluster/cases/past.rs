@@ -42,6 +42,7 @@ cases! {
     promise_cancel_is_forgotten_while_the_buffer_is_full,
     promise_deleted_database_outlasts_retention,
     promise_import_into_app_skips_its_constraints,
+    promise_large_fork_goes_as_pages_and_every_reader_agrees,
     promise_import_into_app_takes_orphans_if_the_files_key_differs,
     promise_only_deleted_breaks_a_check_added_since,
     promise_only_deleted_breaks_a_check_whose_column_was_redefined,

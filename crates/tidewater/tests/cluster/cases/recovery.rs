@@ -111,6 +111,8 @@ cases! {
     wrong_restore_from_bucket_reuses_snapshots,
     wrong_restored_lake_keeps_a_lost_schema_version,
     wrong_running_lake_node_keeps_a_lost_schema_version,
+    wrong_snapshot_falls_if_the_lake_nodes_earlier_folders_are_moved_back,
+    wrong_snapshot_falls_if_the_lake_nodes_lose_their_disks_too,
     wrong_snapshot_falls_if_the_lake_restarts_on_a_store_that_is_put_back_and_full,
     wrong_sound_object_is_called_damaged_after_one_bad_download,
     wrong_stalled_lake_node_answers_from_old_store,

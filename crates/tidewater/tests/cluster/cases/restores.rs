@@ -87,5 +87,7 @@ cases! {
     wrong_undo_brings_a_row_back_in_the_unit_before_a_later_release,
     wrong_undo_leaves_a_triggers_count_short,
     wrong_restore_overlooks_a_hidden_link_between_rows,
+    wrong_undo_takes_back_half_of_a_transfer_made_by_a_new_tables_trigger,
+    wrong_undo_takes_back_half_of_a_transfer_made_in_a_rebuilds_copy,
     wrong_undo_takes_back_half_of_a_transfer_within_one_row,
 }

@@ -2,6 +2,7 @@
 
 cases! {
     promise_defer_foreign_keys_is_forgotten_after_ddl_in_its_request,
+    slow_analyze_leaves_a_query_on_the_wrong_index,
     stop_counters_in_a_nested_outer_join_have_no_rowid fails with "no such column",
     stop_delete_beside_a_long_row_without_rowid_ends_the_edge,
     stop_foreign_key_to_a_search_tables_shadow_ends_the_edge,

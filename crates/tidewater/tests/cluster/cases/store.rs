@@ -4,6 +4,7 @@ cases! {
     loss_lease_renewal_deletes_a_teams_own_objects,
     stop_damaged_fresh_file_stops_all_iceberg_loads,
     stop_lake_node_cannot_start_while_the_store_is_full,
+    stop_query_fails_when_s3_throttles_its_prefix,
     stop_reshard_beside_a_damaged_shared_file_stops_the_lake,
     stop_restart_beside_a_damaged_shared_file_stops_the_lake,
     stop_restarted_cluster_reads_and_frees_nothing_in_a_full_store,

@@ -1,0 +1,88 @@
+//! A fresh or shared file that is lost, or damaged beyond its parity, stops nothing.
+
+use crate::damage::toggle_damage;
+use crate::histories::start;
+use crate::long_jobs::manifest;
+use crate::support::{HOUR, Node};
+use crate::world::World;
+use crate::{check, run};
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use std::time::Duration;
+use tidewater_lake::manifest::Kind;
+use tidewater_model::updates::ClusterVersion;
+use tidewater_model::{Moment, ShardId};
+
+async fn quiet_lake() -> (Node, World, Moment) {
+    let (node, mut world) = start(1, |it| (it.config.shards, it.quiet_rows) = (1, 10_000)).await;
+    node.lake.finalize(ClusterVersion(4)).await.unwrap();
+    world.act(100);
+    let moment = Moment::Snapshot(world.settle(&node).await.snapshot);
+    (node, world, moment)
+}
+
+async fn files(node: &Node) -> Vec<Path> {
+    let all = node.store.list_all().await.into_iter().map(|it| it.location);
+    all.filter(|path| path.extension() == Some("parquet")).collect()
+}
+
+async fn ruin(node: &Node, path: &Path, is_lost: bool) {
+    match is_lost {
+        true => node.store.objects.delete(path).await.unwrap(),
+        false => toggle_damage(node, path).await,
+    }
+}
+
+/// Ingest, reads and shredding, which Iceberg and erasures wait for.
+async fn check_all_goes_on(node: &Node, world: &mut World, past: Moment) {
+    world.act(50);
+    let snapshot = world.settle(node).await.snapshot;
+    world.clock.advance(Duration::from_secs(40));
+    node.lake.maintain().await.unwrap();
+    assert!(node.lake.shredded_view().await.unwrap().cut.snapshot >= snapshot);
+    for moment in [past, Moment::Snapshot(snapshot)] {
+        check::moment(&node.lake, world, moment).await.unwrap();
+    }
+}
+
+#[test]
+fn a_fresh_file_is_shredded_from_its_writers_memory() {
+    for is_lost in [false, true] {
+        run(async {
+            let (node, mut world, past) = quiet_lake().await;
+            for path in files(&node).await {
+                ruin(&node, &path, is_lost).await;
+            }
+            check_all_goes_on(&node, &mut world, past).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_restarts_beside_a_ruined_shared_file_and_its_spare_goes_with_it() {
+    for is_lost in [false, true] {
+        run(async {
+            let (mut node, mut world, past) = quiet_lake().await;
+            for _ in 0..3 {
+                world.clock.advance(HOUR);
+                world.settle(&node).await;
+                node.lake.maintain().await.unwrap();
+            }
+            let shared = manifest(&node).await.layers.concat();
+            let paths =
+                shared.iter().map(|it| it.file.id.path(Some(ShardId::WHOLE), Kind::Parquet));
+            let (paths, with_spares) = (Vec::from_iter(paths), files(&node).await);
+            assert_eq!((paths.len(), with_spares.len()), (1, 2));
+            ruin(&node, &paths[0], is_lost).await;
+            node.restart();
+            check_all_goes_on(&node, &mut world, past).await;
+            assert_eq!(node.lake.status().await.unwrap().damaged, [paths[0].to_string()]);
+
+            node.lake.compact().await.unwrap();
+            world.clock.advance(HOUR);
+            node.lake.maintain().await.unwrap();
+            assert!(files(&node).await.iter().all(|path| !with_spares.contains(path)));
+            check::moment(&node.lake, &world, past).await.unwrap();
+        });
+    }
+}
