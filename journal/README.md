@@ -47,6 +47,7 @@ bug, named after its symptom.
 - [A lease for a home](lease.md)
 - [One time for the cluster](cluster-time.md)
 - [A reseed merges the two catalogs](merging-catalogs.md)
+- [Reseeding many groups](reseeding-many-groups.md)
 - [Comparing a home with the lake, and mending the lake](verifying-the-lake.md)
 - [Whole copies, and keys in the feed](whole-copies.md)
 - [Forks that go as pages](forks-as-pages.md)

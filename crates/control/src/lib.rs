@@ -47,6 +47,7 @@ mod residency;
 mod retired;
 mod rollout;
 mod settings;
+mod several;
 mod shortages;
 mod spreading;
 mod stages;
@@ -68,6 +69,7 @@ pub use merge::{AuditRow, DeletedDatabase};
 pub use purges::{EdgePurge, Place};
 pub use reseed::Listing;
 pub use residency::last_homes;
+pub use several::{GROUPS_AT_ONCE, several_at_once};
 
 /// The decisions on where groups and databases go. They do no I/O, so the simulation runs them too.
 pub mod placing {

@@ -3,7 +3,9 @@
 use crate::Control;
 use crate::databases::State;
 use crate::layout::{GroupState, Layout, MEMBERS};
+use crate::several::{GROUPS_AT_ONCE, several_at_once};
 use futures::future::{join_all, try_join_all};
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tidewater_catalog::{Sql, Timeouts, json};
@@ -455,27 +457,42 @@ impl Control {
         Ok(found)
     }
 
-    /// Adds a group, and the versions that it has, if the catalog has lost them.
-    pub async fn relearn_group(&self, route: &GroupRoute) -> Result<()> {
-        let region =
-            Sql::new("INSERT OR IGNORE INTO regions (name) VALUES (?)").bind(&route.region);
-        let group = Sql::new(
-            "INSERT OR IGNORE INTO groups (id, region, members, state) VALUES (?, ?, ?, 'open')",
-        );
-        let group = group.bind(route.group).bind(&route.region).bind(json(&route.members));
-        self.catalog().write([region, group]).await?;
-        for (app, name, newest) in self.apps_of(route.group).await? {
-            let known = self.newest_version(&name).await?;
-            for version in
-                self.versions_in(route.group, app, (known.max(Version(1)), newest)).await?
-            {
-                match version.version == known {
-                    true => self.relearn_rollout(&version).await?,
-                    false => self.relearn_version(&version).await?,
+    /// Adds these groups, and the versions that they have, if the catalog has lost them.
+    pub async fn relearn_groups(&self, routes: &[&GroupRoute]) -> Result<()> {
+        for routes in routes.chunks(GROUPS_AT_ONCE) {
+            let regions = Sql::new(
+                "INSERT OR IGNORE INTO regions (name) SELECT value->>'region' FROM json_each(?)",
+            );
+            let groups = Sql::new(
+                "INSERT OR IGNORE INTO groups (id, region, members, state)
+                 SELECT value->>'group', value->>'region', value->'members', 'open' FROM json_each(?)",
+            );
+            self.catalog().write([regions, groups].map(|sql| sql.bind(json(&routes)))).await?;
+            let asks = routes.iter().map(|route| self.versions_to_relearn(route.group));
+            for version in several_at_once(asks.collect()).await?.concat() {
+                match version.version.cmp(&self.newest_version(&version.app_name).await?) {
+                    Ordering::Less => {}
+                    Ordering::Equal => self.relearn_rollout(&version).await?,
+                    Ordering::Greater => self.relearn_version(&version).await?,
                 }
             }
         }
         Ok(())
+    }
+
+    /// A group's versions that the catalog lacks, or has with an earlier rollout.
+    async fn versions_to_relearn(&self, group: GroupId) -> Result<Vec<Arc<StoredVersion>>> {
+        let mut news = Vec::new();
+        for (app, name, newest) in self.apps_of(group).await? {
+            let known = self.app(&name).await?.versions;
+            let held = self.versions_in(group, app, (known.newest().max(Version(1)), newest));
+            let is_news = |it: &Arc<StoredVersion>| {
+                it.version > known.newest()
+                    || known.last().is_some_and(|last| it.has_later_rollout_than(last))
+            };
+            news.extend(held.await?.into_iter().filter(is_news));
+        }
+        Ok(news)
     }
 
     /// How many of an app's versions the catalog has.

@@ -8,7 +8,7 @@ use crate::pages::Reader;
 use crate::unexamined::is_unexamined;
 use crate::{History, Shared, failed, wait};
 use futures::{StreamExt, TryStreamExt, stream};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tidewater_engine::{Context, PAGE_BYTES, is_write};
 use tidewater_lake::Database;
@@ -47,6 +47,10 @@ impl Unrecovered {
 
     pub fn append(&mut self, mut more: Self) {
         self.0.append(&mut more.0);
+    }
+
+    pub fn take(&mut self, databases: &BTreeSet<DbId>) -> Self {
+        Self(databases.iter().filter_map(|db| self.0.remove_entry(db)).collect())
     }
 
     pub fn add_one(&mut self, db: DbId, name: &str, error: Error) {

@@ -3,6 +3,7 @@
 use super::{Reseeding, WAITING};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use tidewater_control::several_at_once;
 use tidewater_lake::Database;
 use tidewater_model::lineage::Rift;
 use tidewater_model::mend::Buffered;
@@ -37,8 +38,9 @@ impl Reseeding {
         let (began, mut late, mut parted) = (self.lake.now(), groups.to_vec(), BTreeSet::new());
         while !late.is_empty() && self.lake.now().since(began) < SHIPPED_WITHIN {
             tokio::time::sleep(WAITING.0).await;
-            for group in std::mem::take(&mut late) {
-                let status = self.control().status_of(group).await?;
+            let asks = late.iter().map(|group| self.control().status_of(*group));
+            let statuses = several_at_once(asks.collect()).await?;
+            for (group, status) in std::mem::take(&mut late).into_iter().zip(statuses) {
                 match (status.rift, status.oldest_unconfirmed) {
                     (None, Some(oldest)) if oldest <= began => late.push(group),
                     (None | Some(Rift::WrittenOff), _) => {}
@@ -48,8 +50,10 @@ impl Reseeding {
         }
         // Where a database has moved, only the group with its earliest record can have a gap.
         let mut earliest = BTreeMap::new();
-        for group in late {
-            for (db, first) in self.control().buffered(group).await?.firsts {
+        let asks = late.iter().map(|group| self.control().buffered(*group));
+        let buffers = several_at_once(asks.collect()).await?;
+        for (group, buffered) in late.into_iter().zip(buffers) {
+            for (db, first) in buffered.firsts {
                 let known = earliest.entry(db).or_insert((first, group));
                 *known = (first, group).min(*known);
             }

@@ -5,6 +5,7 @@
 
 use super::Reseeding;
 use std::collections::BTreeSet;
+use tidewater_control::several_at_once;
 use tidewater_lake::{Database, Lake};
 use tidewater_model::home::{GroupRoute, GroupStatus};
 use tidewater_model::{Code, GroupId, Result};
@@ -55,8 +56,9 @@ impl Reseeding {
         homes: &[(GroupRoute, GroupStatus)],
     ) -> Result<Option<String>> {
         let (in_store, mut seen) = (stored.newest_versions().await?, BTreeSet::new());
-        for group in homes.iter().map(|(route, _)| route.group) {
-            for (app, name, newest) in self.control().apps_of(group).await? {
+        let asks = homes.iter().map(|(route, _)| self.control().apps_of(route.group));
+        for ((route, _), apps) in homes.iter().zip(several_at_once(asks.collect()).await?) {
+            for (app, name, newest) in apps {
                 let Some(other) = in_store.iter().find(|it| it.0 == app) else {
                     if in_store.iter().any(|it| it.1 == name) {
                         return Ok(Some(format!("{name} was published again as another app")));
@@ -67,7 +69,7 @@ impl Reseeding {
                 if !seen.insert((app, shared)) {
                     continue;
                 }
-                let here = self.control().versions_in(group, app, (shared, shared)).await?;
+                let here = self.control().versions_in(route.group, app, (shared, shared)).await?;
                 let there = stored.version(app, shared).await?;
                 if here.iter().any(|it| it.published_at != there.published_at) {
                     return Ok(Some(format!("each has its own version {shared} of {name}")));
@@ -83,11 +85,10 @@ impl Reseeding {
         homes: &[(GroupRoute, GroupStatus)],
     ) -> Result<Option<String>> {
         let mut in_store = stored.databases(|_| true).await?;
-        for (route, _) in homes {
-            for here in self.control().holdings(route).await? {
-                if let Some(there) = in_store.remove(&here.db).filter(|it| it.name != here.name) {
-                    return Ok(Some(format!("{} and {} have one id", here.name, there.name)));
-                }
+        let asks = homes.iter().map(|(route, _)| self.control().holdings(route));
+        for here in several_at_once(asks.collect()).await?.into_iter().flatten() {
+            if let Some(there) = in_store.remove(&here.db).filter(|it| it.name != here.name) {
+                return Ok(Some(format!("{} and {} have one id", here.name, there.name)));
             }
         }
         let mut unheld = in_store.values().filter(|it| !it.is_deleted());

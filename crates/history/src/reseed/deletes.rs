@@ -2,7 +2,7 @@
 
 use super::{ASKED_TOGETHER, Action, Reseeding, Step};
 use std::collections::{BTreeMap, BTreeSet};
-use tidewater_control::Listing;
+use tidewater_control::{Listing, several_at_once};
 use tidewater_lake::Database;
 use tidewater_model::home::DatabaseInfo;
 use tidewater_model::{DbId, GroupId, Result};
@@ -28,9 +28,8 @@ impl Reseeding {
         let unheld: Vec<_> = BTreeSet::from_iter(unheld).into_iter().collect();
         let mut deleted = Vec::new();
         for page in unheld.chunks(ASKED_TOGETHER) {
-            for group in self.routes.keys() {
-                deleted.extend(self.control().deleted_in(*group, page).await?);
-            }
+            let asks = self.routes.keys().map(|group| self.control().deleted_in(*group, page));
+            deleted.extend(several_at_once(asks.collect()).await?.concat());
         }
         self.note_deleted(&deleted).await
     }
@@ -57,11 +56,14 @@ impl Reseeding {
 
     /// The databases whose deletes a stopped group has yet to ship. One may have come from a group
     /// that was reseeded before it, and so be in no list.
-    pub(super) async fn find_deletes_in(&mut self, group: GroupId) -> Result<BTreeSet<DbId>> {
-        if self.is_preview || group == GroupId::CATALOG {
+    pub(super) async fn find_deletes_in(
+        &mut self,
+        group: GroupId,
+        buffered: &[DbId],
+    ) -> Result<BTreeSet<DbId>> {
+        if self.is_preview {
             return Ok(BTreeSet::new());
         }
-        let buffered = Vec::from_iter(self.control().buffered(group).await?.firsts.into_keys());
         let mut deleted = Vec::new();
         for page in buffered.chunks(ASKED_TOGETHER) {
             deleted.extend(self.control().deleted_in(group, page).await?);
@@ -81,11 +83,11 @@ impl Reseeding {
             self.deleted.contains(&it.db)
                 || self.listings.get(&it.db).is_some_and(Listing::has_ended)
         });
-        for group in self.routes.keys() {
-            if alive.is_empty() {
-                return Ok(alive);
-            }
-            let buffered = self.control().buffered(*group).await?;
+        if alive.is_empty() {
+            return Ok(alive);
+        }
+        let asks = self.routes.keys().map(|group| self.control().buffered(*group));
+        for buffered in several_at_once(asks.collect()).await? {
             alive.retain(|it| !buffered.firsts.contains_key(&it.db));
         }
         let newest = self.lake.newest_of(&Vec::from_iter(alive.iter().map(|it| it.db))).await?;

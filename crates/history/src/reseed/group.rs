@@ -10,7 +10,7 @@ use crate::{Shared, wait};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::sync::Arc;
-use tidewater_control::Listing;
+use tidewater_control::{Listing, several_at_once};
 use tidewater_engine::App;
 use tidewater_lake::{Database, Lake, manifest::Head};
 use tidewater_model::home::{DatabaseInfo, GroupReply, GroupRoute, GroupStatus};
@@ -24,6 +24,13 @@ use tidewater_model::{Code, DbId, Epoch, GroupId, Moment, Result, Timestamp};
 /// How many databases' records go to the lake together.
 const BATCH: usize = 128;
 const COMPARED_AT_ONCE: usize = 16;
+
+/// What a group has once it has stopped.
+pub(super) struct Stopped {
+    pub held: Vec<DatabaseInfo>,
+    /// The databases of which it has records to ship, in order. The catalog's list is empty.
+    pub buffered: Vec<DbId>,
+}
 
 /// What comparing one database needs, in a form that can go to another thread.
 #[derive(Clone)]
@@ -142,7 +149,12 @@ impl Reseeding {
         route: &GroupRoute,
         status: &GroupStatus,
     ) -> Result<()> {
-        let (group, control) = (route.group, self.control().clone());
+        let stopped = self.stop(route, status).await?;
+        self.reseed_stopped(route, status, stopped).await
+    }
+
+    pub(super) async fn stop(&self, route: &GroupRoute, status: &GroupStatus) -> Result<Stopped> {
+        let group = route.group;
         self.halt(group).await?;
         // Even if no database differs now, some may have had writes that the lake never got, or has
         // lost too.
@@ -150,11 +162,25 @@ impl Reseeding {
             self.open_losses(&[group]).await?;
         }
         if !self.is_preview && group != GroupId::CATALOG {
-            control.catch_up(group).await?;
+            self.control().catch_up(group).await?;
         }
-        let mut held = control.holdings(route).await?;
+        let held = self.control().holdings(route).await?;
+        let buffered = match group {
+            GroupId::CATALOG => Vec::new(),
+            _ => self.control().buffered(group).await?.firsts.into_keys().collect(),
+        };
+        Ok(Stopped { held, buffered })
+    }
+
+    pub(super) async fn reseed_stopped(
+        &mut self,
+        route: &GroupRoute,
+        status: &GroupStatus,
+        Stopped { mut held, buffered }: Stopped,
+    ) -> Result<()> {
+        let (group, control) = (route.group, self.control().clone());
         self.read_lake_again(group, &held).await?;
-        let deleted_here = self.find_deletes_in(group).await?;
+        let deleted_here = self.find_deletes_in(group, &buffered).await?;
         self.owners.retain(|_, owner| owner.1 != group);
         held.iter().for_each(|info| self.note_owner(group, info));
         let has_moved_on = |it: &&DatabaseInfo| {
@@ -237,9 +263,10 @@ impl Reseeding {
     }
 
     pub(super) async fn rejoin_the_waiting(&mut self) -> Result<()> {
-        for (group, kept) in std::mem::take(&mut self.waiting) {
-            self.rejoin(group, kept).await?;
-        }
+        let waiting = std::mem::take(&mut self.waiting).into_iter();
+        let rejoins = waiting.map(|(group, kept)| self.start_again(group, kept));
+        let rejoining = several_at_once(rejoins.collect()).await?;
+        self.rejoining.extend(rejoining.into_iter().flatten());
         self.recovered.clear();
         self.wait_for_the_rejoining().await
     }
@@ -404,6 +431,7 @@ impl Reseeding {
         }
         let mut apps = BTreeMap::new();
         for batch in differing.chunks(BATCH) {
+            let _room = self.room.acquire_many(batch.len() as u32).await;
             let mut comparing = Vec::new();
             for info in batch.iter().cloned() {
                 if let Entry::Vacant(missing) = apps.entry((info.app, info.version)) {
@@ -515,9 +543,20 @@ impl Reseeding {
         unrebuilt.filter_map(|db| self.in_lake.get(&db)).map(stub).collect()
     }
 
-    async fn rejoin(&mut self, group: GroupId, mut kept: BTreeMap<DbId, Timestamp>) -> Result<()> {
+    async fn rejoin(&mut self, group: GroupId, kept: BTreeMap<DbId, Timestamp>) -> Result<()> {
+        let rejoining = self.start_again(group, kept).await?;
+        self.rejoining.extend(rejoining);
+        Ok(())
+    }
+
+    /// Returns the group if it has yet to be seen in step with the lake.
+    async fn start_again(
+        &self,
+        group: GroupId,
+        mut kept: BTreeMap<DbId, Timestamp>,
+    ) -> Result<Option<GroupId>> {
         if self.is_preview {
-            return Ok(());
+            return Ok(None);
         }
         let given = self.recovered.iter().filter(|it| *it.1 == group).map(|it| *it.0);
         kept.extend(
@@ -540,17 +579,14 @@ impl Reseeding {
         self.control().mend(group, Mend::Rejoin(rejoin)).await?;
         // The wait is about a second, and the next group's turn can't depend on such a group.
         if has_nothing_to_ship {
-            self.rejoining.push(group);
-            return Ok(());
+            return Ok(Some(group));
         }
-        self.wait_until_in_step(group).await
+        self.wait_until_in_step(group).await.map(|()| None)
     }
 
     pub(super) async fn wait_for_the_rejoining(&mut self) -> Result<()> {
-        for group in std::mem::take(&mut self.rejoining) {
-            self.wait_until_in_step(group).await?;
-        }
-        Ok(())
+        let rejoining = std::mem::take(&mut self.rejoining).into_iter();
+        several_at_once(rejoining.map(|it| self.wait_until_in_step(it)).collect()).await.map(drop)
     }
 
     async fn wait_until_in_step(&self, group: GroupId) -> Result<()> {

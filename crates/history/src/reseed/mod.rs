@@ -21,6 +21,7 @@ mod outranked;
 mod rollouts;
 pub mod rows;
 pub mod skip;
+mod turns;
 mod unrebuilt;
 
 use crate::History;
@@ -31,14 +32,16 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
-use tidewater_control::{Body, Control, Listing};
+use tidewater_control::{Body, Control, Listing, several_at_once};
 use tidewater_lake::{Database, Lake, manifest::Group};
 use tidewater_model::home::{DatabaseInfo, GroupReply, GroupRoute, GroupStatus};
 use tidewater_model::lineage::Rift;
 use tidewater_model::mend::Mend;
 use tidewater_model::shipping::GroupNews;
 use tidewater_model::{Code, DbId, Epoch, GroupId, Result, SnapshotId, Timestamp};
+use tokio::sync::Semaphore;
 
 /// A group whose records have waited this long may have a gap that nothing else shows.
 const STUCK_AFTER: Duration = Duration::from_secs(60);
@@ -48,6 +51,8 @@ const ASKED_TOGETHER: usize = 10_000;
 const MOST_ROUNDS: usize = 4;
 /// A preview counts the rows of this many databases in each group.
 const MOST_COUNTED: usize = 1024;
+/// How many databases' records may be in memory, for all groups together.
+const MOST_RECORDS: usize = 512;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -108,6 +113,8 @@ struct Reseeding {
     was_behind: bool,
     /// In a preview, this reads the store even if the lake has stopped.
     lake: Lake,
+    /// It has a permit for each of [`MOST_RECORDS`].
+    room: Arc<Semaphore>,
     routes: BTreeMap<GroupId, GroupRoute>,
     in_lake: BTreeMap<DbId, Database>,
     /// Empty while the catalog can't be read.
@@ -187,6 +194,7 @@ async fn reseed(
         may_discard: yes,
         most_counted,
         was_behind,
+        room: Arc::new(Semaphore::new(MOST_RECORDS)),
         routes: BTreeMap::new(),
         in_lake: BTreeMap::new(),
         listings: BTreeMap::new(),
@@ -262,30 +270,8 @@ async fn reseed(
     if !preview {
         run.finish_merging().await?;
     }
-    let mut reseeded = Vec::new();
-    for (route, _) in &groups {
-        let status = &run.judge(route.group).await?;
-        if !emptied.contains(&route.group) {
-            if run.is_troubled(route.group, status).await? {
-                troubled.push(describe(route, status));
-            } else if run.lacks_databases(route.group).await? {
-                let cause = "lacks databases, which are rebuilt from the lake";
-                troubled.push(json!({"id": route.group, "region": route.region, "cause": cause}));
-            } else if run.serves_a_stale_copy(route.group).await? {
-                let cause = "serves a database that has moved to another group, or been deleted";
-                troubled.push(json!({"id": route.group, "region": route.region, "cause": cause}));
-            } else {
-                continue;
-            }
-        }
-        reseeded.push(route.group);
-        run.reseed_group(route, status).await?;
-        // It can retire now, and its members then remove it.
-        if run.retired.contains(&route.group) {
-            run.wait_for_the_rejoining().await?;
-        }
-        run.routes.retain(|id, _| preview || *id != route.group || !run.retired.contains(id));
-    }
+    let routes = groups.iter().map(|(route, _)| route).collect();
+    let reseeded = run.reseed_the_troubled(routes, &mut troubled).await?;
     if preview {
         let lost = run.homeless().filter(|it| emptied.contains(&it.group) && run.is_wanted(it));
         let lost = lost.filter(|it| !run.seen_to.contains(&it.db)).cloned().collect();
@@ -399,9 +385,8 @@ impl Reseeding {
             }
             (self.owners, self.seen_to, self.namesakes) = Default::default();
             self.survey(&groups).await?;
-            for (route, _) in groups.iter().filter(|(route, _)| parted.contains(&route.group)) {
-                self.reseed_group(route, &self.judge(route.group).await?).await?;
-            }
+            let routes = groups.iter().map(|(route, _)| route);
+            self.reseed_all(routes.filter(|it| parted.contains(&it.group)).collect()).await?;
             self.see_to_the_homeless(&parted).await?;
             self.rejoin_the_waiting().await?;
         }
@@ -473,11 +458,11 @@ impl Reseeding {
     async fn survey(&mut self, groups: &[(GroupRoute, GroupStatus)]) -> Result<()> {
         let (control, relearn) = (self.control().clone(), !self.is_preview);
         self.in_lake = self.lake.databases(|it| it.db != DbId::CATALOG).await?;
-        let mut holdings = Vec::new();
-        for (route, _) in groups {
-            let held = control.holdings(route).await?;
+        let routes = Vec::from_iter(groups.iter().map(|(route, _)| route));
+        let held = several_at_once(routes.iter().map(|it| control.holdings(it)).collect()).await?;
+        let holdings = Vec::from_iter(routes.iter().copied().zip(held));
+        for (route, held) in &holdings {
             held.iter().for_each(|info| self.note_owner(route.group, info));
-            holdings.push((route, held));
         }
         self.listings = match control.listings().await {
             Err(_) if self.is_preview => BTreeMap::new(),
@@ -497,8 +482,11 @@ impl Reseeding {
         self.free_names(holdings.iter().flat_map(|it| &it.1).collect()).await?;
         let held = holdings.iter().flat_map(|(at, held)| held.iter().map(|it| (at.group, it)));
         self.find_namesakes(held.collect())?;
-        for (route, held) in holdings.into_iter().filter(|_| relearn) {
-            control.relearn_group(route).await?;
+        if !relearn {
+            return Ok(());
+        }
+        control.relearn_groups(&routes).await?;
+        for (route, held) in holdings {
             let is_news = |it: &&DatabaseInfo| {
                 let listed = self.listings.get(&it.db).map(|it| (it.epoch, it.home));
                 let is_ended = self.in_lake.get(&it.db).is_some_and(Database::is_deleted);
@@ -511,11 +499,8 @@ impl Reseeding {
                 .relearn_databases(route.group, &held.iter().filter(is_news).collect::<Vec<_>>())
                 .await?;
         }
-        if relearn {
-            self.relearn_from_the_lake().await?;
-            self.give_the_lake_versions().await?;
-        }
-        Ok(())
+        self.relearn_from_the_lake().await?;
+        self.give_the_lake_versions().await
     }
 
     /// No group ships any until it has been reseeded.
@@ -540,11 +525,11 @@ impl Reseeding {
                 if self.lake.standing(app, version.version).await?
                     != tidewater_lake::Standing::Staged
                 {
-                    std::sync::Arc::make_mut(&mut version).rollout = None;
+                    Arc::make_mut(&mut version).rollout = None;
                 }
                 if version.version == newest {
                     let rollout = rollouts::relearnt(&version, &self.merging.rollouts);
-                    std::sync::Arc::make_mut(&mut version).rollout = rollout;
+                    Arc::make_mut(&mut version).rollout = rollout;
                 }
                 control.relearn_version(&version).await?;
             }
@@ -587,15 +572,18 @@ impl Reseeding {
         *owner = (*owner).max((info.position.epoch, group));
     }
 
-    /// Asks every group afresh, since a database that is moving can slip between two lists.
+    /// Asks every group afresh. It does so twice, since a database that is moving can slip between two
+    /// groups' answers. It has then arrived before the second round begins.
     async fn look_again(&mut self, databases: &[DbId]) -> Result<()> {
         databases.iter().for_each(|db| _ = self.owners.remove(db));
         let groups: Vec<_> = self.routes.keys().copied().collect();
-        for page in databases.chunks(ASKED_TOGETHER) {
-            for group in groups.iter().chain(groups.iter().rev()) {
-                if let GroupReply::Databases(held) =
-                    self.control().mend(*group, Mend::Find(page.into())).await?
-                {
+        for page in
+            databases.chunks(ASKED_TOGETHER).flat_map(|page| [page, page]).collect::<Vec<_>>()
+        {
+            let finds = groups.iter().map(|it| self.control().mend(*it, Mend::Find(page.into())));
+            let replies = several_at_once(finds.collect()).await?;
+            for (group, reply) in groups.iter().zip(replies) {
+                if let GroupReply::Databases(held) = reply {
                     held.iter().for_each(|info| self.note_owner(*group, info));
                 }
             }
@@ -670,9 +658,9 @@ impl Reseeding {
             self.control().forget_lost(&[], &lost, &[]).await?;
         }
         if !self.is_preview {
-            for group in wanted.iter().map(|it| self.target_of(it)).collect::<BTreeSet<_>>() {
-                self.control().catch_up(group).await?;
-            }
+            let targets = BTreeSet::from_iter(wanted.iter().map(|it| self.target_of(it)));
+            let catching_up = targets.into_iter().map(|group| self.control().catch_up(group));
+            several_at_once(catching_up.collect()).await?;
         }
         self.recover(wanted).await
     }

@@ -21,7 +21,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewater_control::{Body, Fate, Listing};
+use tidewater_control::{Body, Fate, Listing, several_at_once};
 use tidewater_lake::Database;
 use tidewater_model::home::{DatabaseInfo, GroupRoute, Verdict};
 use tidewater_model::lease::{in_words, wait_after_fence};
@@ -181,9 +181,9 @@ impl WriteOff<'_> {
     async fn run(&self) -> Result<()> {
         let (control, lake, lost) = (&self.history.0.control, &self.history.0.lake, self.lost);
         lake.settle_without(lost).await?;
-        for (source, sealed) in control.stranded(lost).await? {
-            control.unseal(source.group, sealed, |it| self.give_back(&source, it)).await?;
-        }
+        let stranded = control.stranded(lost).await?.into_iter();
+        several_at_once(stranded.map(|(source, sealed)| self.unseal(source, sealed)).collect())
+            .await?;
         let mut unrecovered = Unrecovered::default();
         for page in self.candidates().await?.chunks(PAGE) {
             let is_recovered = |it: &&Candidate| {
@@ -205,6 +205,10 @@ impl WriteOff<'_> {
         lake.settle_without(lost).await?;
         lake.tell(lost, GroupNews::Retire).await?;
         control.retire_lost(lost).await
+    }
+
+    async fn unseal(&self, source: GroupRoute, sealed: Vec<DatabaseInfo>) -> Result<()> {
+        self.history.0.control.unseal(source.group, sealed, |it| self.give_back(&source, it)).await
     }
 
     /// The target may have taken writes from the seal on, without the source or the lake hearing of it.

@@ -12,6 +12,7 @@ cases! {
     stop_fork_of_a_moved_database_is_refused_as_past_retention,
     stop_live_databases_records_cannot_be_read_after_a_reseed_joins_a_backup,
     stop_reseed_of_found_disks_breaks_the_catalogs_versions_for_good,
+    stop_reseed_takes_many_groups_one_at_a_time,
     wrong_read_at_a_time_during_a_reseed_gives_a_moved_databases_old_rows,
     wrong_replay_after_a_recovery_has_another_clock_than_the_home,
     wrong_undo_after_a_reseed_takes_the_upgrade_of_the_lost_history,
