@@ -1,7 +1,6 @@
 //! Copies a table's rows out of files that outside engines can't read, into one that they can.
 
 use super::appendix::{renamed, schema_with, with_derived};
-use super::served::unless_gone;
 use super::shred::{fill_defaults, shred};
 use super::{FileWriter, OpenFile, Style, Suffixes, conform, slices};
 use crate::layout::{self, Derived, Envelope};
@@ -12,7 +11,7 @@ use std::sync::Arc;
 use tidewater_model::Result;
 
 impl Lake {
-    /// The picked rows, with the scan's typed columns and defaults. `None` if a file has been deleted.
+    /// The picked rows, with the scan's typed columns and defaults. `None` if a file has been replaced.
     pub async fn plain_copy(
         &self,
         scan: &Scan,
@@ -34,13 +33,15 @@ impl Lake {
                 SourceReader::new(Arc::new(want.clone()), encoded.clone(), file.source.clone());
             for (group, rows) in file.row_groups.iter().enumerate() {
                 let keep = file.keep.slice(rows.start, rows.len());
-                let read = async {
+                let read = || async {
                     let open = OpenFile::open(&self.objects, file.shard, file.file(), true).await?;
                     let fetched = open.fetch(&self.objects, group, |id| reader.reads(id)).await?;
                     let decoded = fetched.decode(&want.target.databases, Some(&keep))?;
                     Ok(decoded.and_then(|(_, batch)| reader.shape(reader.stamp(batch), None)))
                 };
-                let Some(batch) = unless_gone(read.await)? else { return Ok(None) };
+                let Some(batch) = self.unless_replaced(scan, file, read).await? else {
+                    return Ok(None);
+                };
                 for piece in batch.into_iter().flat_map(|it| slices(it, schema.fields().len())) {
                     let typed = shred(&renamed(&piece, suffixes), Some(&shreds));
                     let whole = with_derived(&fill_defaults(&typed, &scan.defaults), derived);

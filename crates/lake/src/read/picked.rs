@@ -64,14 +64,14 @@ impl Lake {
         picked: &Picked,
         row_group: usize,
     ) -> Result<Option<Undecoded>> {
-        let fetch = async {
+        let fetch = || async {
             let (mut rows, open) = self.open_picked(scan, picked, row_group).await?;
             if let Some(open) = open {
                 rows.fetch(open, row_group).await?;
             }
             Ok(rows)
         };
-        self.unless_gone(fetch.await).await
+        self.unless_replaced(scan, picked, fetch).await
     }
 
     /// There is no file if it has nothing to give.
@@ -95,9 +95,26 @@ impl Lake {
         ))
     }
 
-    pub(super) async fn unless_gone<T>(&self, read: Outcome<T>) -> Result<Option<T>> {
-        match read {
-            Err(Fault::Gone(_)) => Ok(self.objects.newest().await.map(|_| None)?),
+    /// Runs a read of a picked file. If that is missing though the newest `head` names it, it is lost and
+    /// not replaced. It is then listed as that, so that a second try turns to its spare.
+    pub(crate) async fn unless_replaced<T, Read: Future<Output = Outcome<T>>>(
+        &self,
+        scan: &Scan,
+        picked: &Picked,
+        read: impl Fn() -> Read,
+    ) -> Result<Option<T>> {
+        let path = match read().await {
+            Err(Fault::Gone(path)) => path,
+            read => return Ok(Some(read?)),
+        };
+        self.objects.newest().await?;
+        let sources = self.sources(&Scan { shard: picked.shard, ..scan.clone() }).await?;
+        if sources.iter().flat_map(|it| &it.files).all(|file| file.id != picked.file().id) {
+            return Ok(None);
+        }
+        let lost = self.objects.damage.note_missing(&path);
+        match read().await {
+            Err(Fault::Gone(_)) => Err(lost),
             read => Ok(Some(read?)),
         }
     }

@@ -73,7 +73,7 @@ impl Lake {
         batches.map_ok(move |batch| conform(&batch, &schema)).err_into().boxed()
     }
 
-    async fn sources(&self, scan: &Scan) -> Result<Vec<Source>> {
+    pub(super) async fn sources(&self, scan: &Scan) -> Result<Vec<Source>> {
         let want = &scan.want();
         let plan = |head: Arc<Head>| async move { want.sources(&self.objects, &head).await };
         Ok(self.objects.planned(scan.cut.snapshot, plan).await?)

@@ -49,15 +49,14 @@ impl Lake {
         picked: &Picked,
         row_group: usize,
     ) -> Result<Option<Vec<RecordBatch>>> {
-        let tally = match scan.envelope.is_empty() && scan.shreds.is_empty() {
-            true => {
-                let count = picked.rows_in(row_group) as i64;
-                let one = batch_of(scan.schema(), Vec::new(), 1);
-                Ok((count > 0).then(|| with_counts(&one, vec![count].into())))
-            }
-            false => self.tally(scan, picked, row_group).await,
-        };
-        Ok(self.unless_gone(tally).await?.map(Vec::from_iter))
+        if scan.envelope.is_empty() && scan.shreds.is_empty() {
+            let count = picked.rows_in(row_group) as i64;
+            let one = batch_of(scan.schema(), Vec::new(), 1);
+            let counted = (count > 0).then(|| with_counts(&one, vec![count].into()));
+            return Ok(Some(Vec::from_iter(counted)));
+        }
+        let tally = || self.tally(scan, picked, row_group);
+        Ok(self.unless_replaced(scan, picked, tally).await?.map(Vec::from_iter))
     }
 
     async fn tally(

@@ -9,6 +9,7 @@ use crate::{check, run};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use std::time::Duration;
+use tidewater_lake::Rows;
 use tidewater_lake::manifest::Kind;
 use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{Moment, ShardId};
@@ -24,6 +25,17 @@ async fn quiet_lake() -> (Node, World, Moment) {
 async fn files(node: &Node) -> Vec<Path> {
     let all = node.store.list_all().await.into_iter().map(|it| it.location);
     all.filter(|path| path.extension() == Some("parquet")).collect()
+}
+
+/// Returns the shared files, once they are old enough to have spares.
+async fn share_and_spare(node: &Node, world: &mut World) -> Vec<Path> {
+    for _ in 0..3 {
+        world.clock.advance(HOUR);
+        world.settle(node).await;
+        node.lake.maintain().await.unwrap();
+    }
+    let shared = manifest(node).await.layers.concat();
+    shared.iter().map(|it| it.file.id.path(Some(ShardId::WHOLE), Kind::Parquet)).collect()
 }
 
 async fn ruin(node: &Node, path: &Path, is_lost: bool) {
@@ -63,15 +75,8 @@ fn a_node_restarts_beside_a_ruined_shared_file_and_its_spare_goes_with_it() {
     for is_lost in [false, true] {
         run(async {
             let (mut node, mut world, past) = quiet_lake().await;
-            for _ in 0..3 {
-                world.clock.advance(HOUR);
-                world.settle(&node).await;
-                node.lake.maintain().await.unwrap();
-            }
-            let shared = manifest(&node).await.layers.concat();
-            let paths =
-                shared.iter().map(|it| it.file.id.path(Some(ShardId::WHOLE), Kind::Parquet));
-            let (paths, with_spares) = (Vec::from_iter(paths), files(&node).await);
+            let (paths, with_spares) =
+                (share_and_spare(&node, &mut world).await, files(&node).await);
             assert_eq!((paths.len(), with_spares.len()), (1, 2));
             ruin(&node, &paths[0], is_lost).await;
             node.restart();
@@ -85,4 +90,28 @@ fn a_node_restarts_beside_a_ruined_shared_file_and_its_spare_goes_with_it() {
             check::moment(&node.lake, &world, past).await.unwrap();
         });
     }
+}
+
+#[test]
+fn rows_that_were_picked_before_their_file_was_lost_are_read_from_its_spare() {
+    run(async {
+        let (mut node, mut world, _) = quiet_lake().await;
+        let path = share_and_spare(&node, &mut world).await.remove(0);
+        let scan = crate::retention::scan(node.lake.view(None).await.unwrap().cut, Rows::Live);
+        let picked = node.lake.pick(&scan).await.unwrap().remove(0);
+        let group = (0..picked.row_groups.len()).find(|it| picked.rows_in(*it) > 0).unwrap();
+        let rows = node.lake.read_picked(&scan, &picked, group).await.unwrap().unwrap();
+
+        ruin(&node, &path, true).await;
+        node.restart();
+        assert_eq!(node.lake.read_picked(&scan, &picked, group).await, Ok(Some(rows)));
+        assert_eq!(node.lake.status().await.unwrap().damaged, [path.to_string()]);
+
+        for spare in files(&node).await {
+            ruin(&node, &spare, true).await;
+        }
+        node.restart();
+        let refusal = node.lake.read_picked(&scan, &picked, group).await.unwrap_err();
+        assert!(refusal.message.contains(&format!("{path} is missing")), "{refusal}");
+    });
 }
