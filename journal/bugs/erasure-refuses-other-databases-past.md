@@ -9,7 +9,7 @@
   query at a moment goes by a register in the node's memory, which has the missing erasures after every real snapshot.
 - **Not taken:** Skipping only erasures of databases that the backup lacks. That would have mended the case and not its
   kind.
-- **Cost and limits:** Iceberg and streams still wait for the reseed.
+- **Cost and limits:** Streams still wait for the reseed. So does Iceberg, if the store lacks an erasure, since what it publishes is stored.
 - **The refusal through a view:** Its first fix [changed answers](erasure-changes-another-databases-past-answer.md),
   and was undone. Even the case's `2 * cents` depends on the erased rows, as an overflow there makes the column real. Finding
   types from only the named databases would change answers that past snapshots have given.
@@ -21,5 +21,5 @@
 - **Tests:** `promise_erasure_refuses_another_databases_past_through_a_view`, `leak_error_of_a_view_quotes_an_erased_row`,
   `promise_one_erasure_makes_a_put_back_stores_past_unreadable`,
   `promise_put_back_store_hides_an_erased_database_and_answers_for_the_others`.
-  `promise_purge_refuses_another_databases_past_through_a_view` is marked to fail. So is `stop_iceberg_refuses_a_kept_snapshot_until_the_reseed`,
-  which shows that Iceberg's wait needs no erasure: a load first looks for the newest snapshot.
+  `promise_purge_refuses_another_databases_past_through_a_view` is marked to fail. `stop_iceberg_refuses_a_kept_snapshot_until_the_reseed`
+  showed that Iceberg's wait needed no erasure: a load first looked for the newest snapshot. One that names a shredded snapshot now does without that.

@@ -1,32 +1,56 @@
 """After the store is put back, Iceberg refuses even a snapshot that it has kept, until the reseed.
 
-P5. With --control, the store is not put back.
+P5. A snapshot that was lost must still be refused. So must the kept one, once a database has been erased and the
+store lacks that erasure.
 """
 
-from harness import Failure, finish, until
-from operator_kit import CONTROL, JOBS
-from operators_kit import put_bucket_back, query, quiet, started
+import nodes
+from connectors_kit import need, settle_iceberg
+from harness import Failure, call, cluster, finish, until
 
-with started({"us-east": 3}) as s:
+need("pyarrow")
+rest = need("pyiceberg.catalog.rest")
 
-    def refusal() -> str:
+with cluster("--lakes", 1, "--set", "lake.shards = 1") as c:
+
+    def refusal(snapshot: object) -> str:
         try:
-            s.call("GET", f"/iceberg/v1/namespaces/field@{snapshot}/tables/jobs")
+            call("GET", f"{c.url}/iceberg/v1/namespaces/field@{snapshot}/tables/jobs", None, None)
         except Failure as failure:
             return str(failure)
         return ""
 
-    s.publish(1, JOBS)
-    s.create("acme")
-    s.rows("acme", "INSERT INTO jobs VALUES (1, 'kept')")
-    snapshot = query(s, "SELECT 1")["snapshot"]
-    s.manage("POST", "lake/compact", {})
-    assert until(lambda: not refusal(), 60)
-    backup = s.back_up()
-    s.rows("acme", "INSERT INTO jobs VALUES (2, 'later')")
-    quiet(s)
-    if not CONTROL:
-        put_bucket_back(s, backup)
-        assert s.wait_for_problem("the lake has stopped", 90)
-    refused = refusal()
-    finish(not refused, f"the load was refused: {refused}")
+    def write(note: str) -> object:
+        c.rows("acme", f"INSERT INTO jobs(note) VALUES ('{note}')")
+        settle_iceberg(c, "field")
+        return catalog.load_namespace_properties("field")["tidewater.snapshot"]
+
+    def put_store_back() -> None:
+        lake = nodes.find(c, "lake", "store")
+        nodes.kill(lake)
+        nodes.put_back(nodes.find(c, "store"))
+        nodes.start(c, lake)
+        assert until(lambda: "the lake has stopped" in c.cli("status").stdout, 90)
+
+    catalog = rest.RestCatalog("lake", uri=f"{c.url}/iceberg", token="none")
+    c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, note TEXT)")
+    c.create("acme", "field")
+    kept = write("kept")
+    nodes.back_up(nodes.find(c, "store"))
+    lost = write("later")
+    put_store_back()
+    if refused := refusal(kept):
+        finish(False, f"the load was refused: {refused}")
+    rows = catalog.load_table(f"field@{kept}.jobs").scan().to_arrow().to_pylist()
+    assert [row["note"] for row in rows] == ["kept"], rows
+    assert refusal(lost), "a lost snapshot was loaded"
+
+    c.manage("POST", "lake/reseed", {"yes": True})
+    nodes.back_up(nodes.find(c, "store"))
+    c.cli("db", "erase", "acme", "--yes").check_returncode()
+    settle_iceberg(c, "field")
+    put_store_back()
+    refused = refusal(kept)
+    finish(
+        bool(refused), f"after an erasure that the store lacks, the load got: {refused or 'rows'}"
+    )

@@ -27,7 +27,7 @@ use publish::Published;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_lake::View;
-use tidewater_model::{AppId, Error, SnapshotId, TableId};
+use tidewater_model::{AppId, Error, Moment, SnapshotId, TableId};
 use tokio::time::Instant;
 
 /// How long a publication is handed out. The lake keeps replaced files for well over this, so a
@@ -88,6 +88,17 @@ impl Catalog {
             view = earlier;
         }
         Ok((view, erasure))
+    }
+
+    /// Stands in for [`Self::view`] in a lake that has no newest snapshot to give, as one whose store was
+    /// put back. `None` if the store may not have this one shredded. It fails if the store lacks an erasure.
+    async fn kept_view(&self, snapshot: SnapshotId) -> Result<Option<(View, SnapshotId)>, Error> {
+        let lake = &self.engine.reader().lake;
+        if snapshot > lake.last_seen_head().shredded_snapshot() {
+            return Ok(None);
+        }
+        lake.commit_erasures().await?;
+        Ok(Some((lake.view(Some(Moment::Snapshot(snapshot))).await?, lake.erased_to())))
     }
 }
 

@@ -191,8 +191,12 @@ impl Catalog {
         if at.is_none() {
             self.await_the_present().await?;
         }
-        let (reader, (newest, erasure)) = (self.engine.reader(), self.view().await?);
-        let view = match at.map(|it| it.parse().map(SnapshotId)) {
+        let (reader, at) = (self.engine.reader(), at.map(|it| it.parse().map(SnapshotId)));
+        let (newest, erasure) = match (self.view().await, &at) {
+            (Err(error), Some(Ok(snapshot))) => self.kept_view(*snapshot).await?.ok_or(error)?,
+            (view, _) => view?,
+        };
+        let view = match at {
             None => newest,
             Some(Ok(snapshot)) if snapshot <= newest.cut.snapshot => {
                 reader.lake.view(Some(Moment::Snapshot(snapshot))).await?

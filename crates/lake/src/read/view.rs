@@ -272,7 +272,7 @@ impl Lake {
 
 impl Head {
     /// It never falls from one `head` to the next.
-    pub(crate) fn shredded_snapshot(&self) -> SnapshotId {
+    pub fn shredded_snapshot(&self) -> SnapshotId {
         self.at_or_before(self.first_unshredded().map_or(self.snapshot, |it| SnapshotId(it.0 - 1)))
     }
 

@@ -3,6 +3,7 @@
 cases! {
     loss_lease_renewal_deletes_a_teams_own_objects,
     stop_damaged_fresh_file_stops_all_iceberg_loads,
+    stop_iceberg_refuses_a_kept_snapshot_until_the_reseed,
     stop_lake_node_cannot_start_while_the_store_is_full,
     stop_query_fails_when_s3_throttles_its_prefix,
     stop_reshard_beside_a_damaged_shared_file_stops_the_lake,
