@@ -19,6 +19,7 @@ use tidewater_formats::Unreadable;
 use tidewater_formats::stored::{OWN, REPLY};
 use tidewater_model::changes::UsedKey;
 use tidewater_model::sql::{Access, Output, Session, SqlError, SqlRequest, TransactionId};
+use tidewater_model::updates::Since;
 use tidewater_model::{Code, Epoch, Error, Position, Timestamp, limits};
 
 const OWN_SCHEMA_KEY: &[u8] = b"";
@@ -95,9 +96,13 @@ impl Side {
     pub fn recall(&self, host: &Host<'_>, request: &SqlRequest) -> Result<Option<Done>, Stop> {
         let key = request.idempotency_key.as_ref().filter(|_| request.access != Access::ReadOnly);
         let Some(key) = key else { return Ok(None) };
-        let Some((value, expires)) = self.kept(host, &key_name(short_hash(key.as_bytes())))? else {
-            return Ok(None);
+        let look_up = |key: &str| self.kept(host, &key_name(short_hash(key.as_bytes())));
+        // Before cluster version 4, a quoted key is kept with its quotes.
+        let kept = match (look_up(key)?, unquoted(key)) {
+            (None, Some(bare)) => look_up(&bare)?,
+            (kept, _) => kept,
         };
+        let Some((value, expires)) = kept else { return Ok(None) };
         if value.is_empty() {
             let message = "a request with this Idempotency-Key has run already, and doesn't run \
                            again. Its reply was lost with the database's home: read to find out \
@@ -113,8 +118,7 @@ impl Side {
             return Err(Code::Forbidden.error(message).into());
         }
         if first.request != digest(request) {
-            let message = "this Idempotency-Key was used for a different request: choose a new key";
-            return Err(Code::Conflict.error(message).into());
+            return Err(Error::reused_key().into());
         }
         let Remembered { results, session, position, .. } = first;
         Ok(Some(Done {
@@ -149,7 +153,8 @@ impl Side {
         let first =
             Remembered { request: digest(request), results, session, position: host.next, made };
         let (value, expires) = (REPLY.encode(&first), host.now().plus(self.key_life));
-        let hash = short_hash(key.as_bytes());
+        let bare = unquoted(key).filter(|_| Since::<4, _>::new(host.cluster_version, ()).is_some());
+        let hash = short_hash(bare.as_ref().unwrap_or(key).as_bytes());
         host.capture.borrow_mut().used_key = Some(UsedKey { hash, expires });
         self.keep(host, &key_name(hash), expires, &value)
     }
@@ -340,6 +345,19 @@ fn has_side_keys(host: &Host<'_>) -> bool {
 
 fn name(random: [u8; 16], kind: u8) -> Name {
     std::array::from_fn(|at| *random.get(at).unwrap_or(&kind))
+}
+
+/// What a key says if it is a quoted string, which is how the IETF's draft has clients write it.
+fn unquoted(key: &str) -> Option<String> {
+    let (mut inside, mut bare) = (key.strip_prefix('"')?.strip_suffix('"')?.chars(), String::new());
+    while let Some(next) = inside.next() {
+        bare.push(match next {
+            '"' => return None,
+            '\\' => inside.next().filter(|escaped| matches!(escaped, '"' | '\\'))?,
+            plain => plain,
+        });
+    }
+    Some(bare)
 }
 
 fn key_name(hash: [u8; 16]) -> Name {

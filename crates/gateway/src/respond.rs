@@ -30,7 +30,7 @@ pub fn json(status: StatusCode, body: impl Into<Body>) -> Response {
 
 /// Counts an error that a client is about to get, and gives its status and its body.
 pub fn refusal(error: &Error) -> (StatusCode, Bytes) {
-    let status = StatusCode::from_u16(error.code.http_status()).expect("a valid status");
+    let status = StatusCode::from_u16(error.http_status()).expect("a valid status");
     if is_overloaded(error) {
         OVERLOADED.0.increment(1);
         return (status, Bytes::from_static(OVERLOADED.1.as_bytes()));

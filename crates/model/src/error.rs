@@ -77,7 +77,19 @@ pub struct Error {
     pub message: String,
 }
 
+const REUSED_KEY: &str = "this Idempotency-Key was used for a different request: choose a new key";
+
 impl Error {
+    pub fn reused_key() -> Self {
+        Code::Conflict.error(REUSED_KEY)
+    }
+
+    /// It is the code's, except for a reused key. The IETF's draft on `Idempotency-Key` gives that 422,
+    /// and keeps 409 for a request that may be sent again.
+    pub fn http_status(&self) -> u16 {
+        if self.message == REUSED_KEY { 422 } else { self.code.http_status() }
+    }
+
     /// The body of an HTTP error. The Go client reads `error`, and the others `message`.
     pub fn to_json(&self) -> String {
         serde_json::json!({"message": self.message, "code": self.code, "error": self.message})
@@ -103,7 +115,7 @@ impl Error {
 #[cfg(feature = "axum")]
 impl axum::response::IntoResponse for Error {
     fn into_response(self) -> axum::response::Response {
-        let status = axum::http::StatusCode::from_u16(self.code.http_status())
+        let status = axum::http::StatusCode::from_u16(self.http_status())
             .expect("every code has a valid status");
         (status, [("content-type", "application/json")], self.to_json()).into_response()
     }

@@ -4,6 +4,7 @@ use crate::support::*;
 use std::time::Duration;
 use tidewater_engine::*;
 use tidewater_model::sql::*;
+use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{Code, Timestamp, Value, limits};
 
 const TABLE: &str = "CREATE TABLE t(id INTEGER PRIMARY KEY, v TEXT)";
@@ -269,6 +270,24 @@ fn a_repeat_gets_the_first_reply_until_its_key_expires() {
 
     home.now = home.now.plus(limits::IDEMPOTENCY_KEY_LIFE);
     assert_ne!(home.request(insert).unwrap(), first);
+}
+
+#[test]
+fn a_quoted_key_is_the_bare_one_and_is_still_found_if_it_was_kept_before_that() {
+    let (mut home, sql) = (Home::with(TABLE), "INSERT INTO t(v) VALUES (random()) RETURNING *");
+    for (key, repeat) in [("a", r#""a""#), (r#""b""#, "b"), (r#""c\"\\""#, r#"c"\"#)] {
+        let first = home.request(keyed(key, sql)).unwrap();
+        assert_eq!(home.request(keyed(key, sql)).unwrap(), first);
+        assert_eq!(home.request(keyed(repeat, sql)).unwrap(), first);
+    }
+
+    // An earlier version of Tidewater may serve the repeat, and looks for the quotes.
+    let (engine, cluster_version) = (home.engine.clone(), ClusterVersion(3));
+    let context = Context { cluster_version, ..home.context(Budget::Full) };
+    let Outcome::Done(done) = engine.run(&keyed(r#""d""#, sql), context) else { panic!() };
+    home.apply(done.commit);
+    assert_eq!(home.request(keyed(r#""d""#, sql)).unwrap(), done.results);
+    assert_ne!(home.request(keyed("d", sql)).unwrap(), done.results);
 }
 
 #[test]

@@ -44,7 +44,7 @@ use tidewater_hrana::Batons;
 use tidewater_live::Live;
 use tidewater_model::config::Role;
 use tidewater_model::sql::{Access, SqlReply, SqlRequest};
-use tidewater_model::{AppId, Code, DbId, Moment, NodeId, Result, Timestamp};
+use tidewater_model::{AppId, Code, DbId, Error, Moment, NodeId, Result, Timestamp};
 use tidewater_sync::phones::Phones;
 
 pub struct Databases {
@@ -117,8 +117,7 @@ impl From<Routed> for Answer {
 /// Only a stored reply can differ, and a client must not be able to stop the node with one.
 fn check_count(answer: Answer, commands: usize) -> Result<Answer> {
     if answer.reply.results.len() != commands {
-        return Err(Code::Conflict
-            .error("this Idempotency-Key was used for a different request: use a new key"));
+        return Err(Error::reused_key());
     }
     Ok(answer)
 }

@@ -96,6 +96,9 @@ fn any_node_resumes_a_stream_and_none_ties_it_to_a_region() {
     for _ in 0..2 {
         assert_eq!(once.sql("acme", "INSERT INTO t VALUES (3) RETURNING rowid"), Ok(json!([[3]])));
     }
+    let quoted = client.with_header("idempotency-key", "\"k\"");
+    assert_eq!(quoted.sql("acme", "INSERT INTO t VALUES (3) RETURNING rowid"), Ok(json!([[3]])));
+    assert_eq!(once.sql("acme", "INSERT INTO t VALUES (4)").unwrap_err().status, 422);
     let v1 = client.post("/db/acme/v1/execute", json!({"stmt": {"sql": "SELECT v FROM t"}}));
     assert_eq!(v1.unwrap()["result"]["rows"].as_array().unwrap().len(), 3);
 }
