@@ -6,6 +6,7 @@
 mod earlier;
 mod findings;
 
+use crate::pages::Reader;
 use crate::reseed::home::{HomeCopy, app_in};
 use crate::reseed::rows::Sides;
 use crate::{History, Shared, wait};
@@ -16,6 +17,7 @@ use serde::Deserialize;
 use std::convert::Infallible;
 use std::time::Duration;
 use tidewater_control::{Body, Control, Segments};
+use tidewater_engine::Context;
 use tidewater_lake::Database;
 use tidewater_model::home::{DatabaseInfo, GroupReply};
 use tidewater_model::mend::{Compare, ComparisonId, Mend, Mended, Mends};
@@ -125,7 +127,7 @@ fn compare(
     let home = &HomeCopy::fetch_by(shared, loan.group, &info, pages)?;
     let (app, in_lake) = (app_in(shared, loan.group, &info)?, in_lake(shared, &info)?);
     report.begin(&info);
-    if outline(home.database.own_schema.as_deref()) != outline(in_lake.own_schema.as_deref()) {
+    if !has_the_same_own_schema(shared, &home.database, &in_lake)? {
         report.own_schema_differs = true;
         if mends && report.mended_to.is_some() {
             return Err(Code::Unavailable.error("the lake still has another own schema for it"));
@@ -160,9 +162,22 @@ fn in_lake(shared: &Shared, info: &DatabaseInfo) -> Result<Database> {
     )
 }
 
+/// A database that is made from an image logs no own schema, though the image may have one. The lake's
+/// copies of it start from that image too.
+fn has_the_same_own_schema(shared: &Shared, home: &Database, in_lake: &Database) -> Result<bool> {
+    let at_home = outline(home.own_schema.as_deref());
+    let is_logged = at_home == outline(in_lake.own_schema.as_deref());
+    if is_logged || in_lake.own_schema.is_some() {
+        return Ok(is_logged);
+    }
+    let new = shared.live_release(in_lake.app, in_lake.version)?.new_database(shared)?;
+    let of_new = shared.engine.own_schema(Context::new(&mut Reader::new(&new), None))?;
+    Ok(at_home == outline(Some(&of_new)))
+}
+
 /// What rows are read by, and what a copy is made from. Versions of Tidewater may describe the rest
 /// in other ways.
-fn outline(own: Option<&Schema>) -> impl PartialEq {
+fn outline(own: Option<&Schema>) -> impl PartialEq + use<> {
     let tables = own.iter().flat_map(|own| &own.tables).map(|table| {
         let columns = Vec::from_iter(table.columns.iter().map(|column| column.id));
         (table.id, table.sql.clone(), columns)

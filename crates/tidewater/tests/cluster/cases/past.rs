@@ -217,4 +217,5 @@ cases! {
     wrong_row_history_of_a_whole_real_key_is_empty,
     wrong_row_history_of_text_key_1_10_is_that_of_1_1,
     wrong_table_restore_joins_children_to_a_stranger,
+    wrong_verify_blames_a_new_database_after_the_last_counter_is_dropped,
 }
