@@ -11,6 +11,7 @@ use balanced::Balanced;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 use tidewater_dev::{Cluster, Node};
 use tidewater_model::config::Role;
@@ -34,6 +35,7 @@ impl Update<'_> {
         let clients = Balanced::prepare(self.cluster, recorder, !self.faults.is_empty());
         recorder.note(Note::Finalized(false));
         recorder.note(Note::Healthy);
+        self.workload.phones_wait.store(!self.workload.can_phones_pull(), SeqCst);
         self.workload.run(|_| {
             if let Err(error) = clients.and_then(|it| it.run_during(|| self.go_through_it())) {
                 recorder.note(Note::Trouble(format!("{error:#}")));
@@ -47,6 +49,7 @@ impl Update<'_> {
             self.pass(program)?;
             ensure!(self.version()? == before, "the cluster's version has changed by itself");
         }
+        self.workload.phones_wait.store(false, SeqCst);
         // The workload's evacuations may just be founding or retiring a group.
         let after =
             self.cluster.client().patiently(|it| it.post(FINALIZE, json!({})))?["version"].take();

@@ -83,6 +83,8 @@ pub struct Workload {
     pub flooding: AtomicBool,
     /// How many writes got `BUFFER_FULL`.
     pub buffer_refusals: AtomicU64,
+    /// While set, some node may run a version of Tidewater that phones can't pull from.
+    pub phones_wait: AtomicBool,
     load: Load,
     header: Header,
     /// Every edge and lake node, by name.
@@ -139,6 +141,7 @@ impl Workload {
             tls,
             flooding: false.into(),
             buffer_refusals: 0.into(),
+            phones_wait: false.into(),
             load: load.clone(),
             header,
             nodes: doors

@@ -11,6 +11,7 @@ use rusqlite::types::Value as Cell;
 use rusqlite::{Connection, params_from_iter};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use std::sync::atomic::Ordering::SeqCst;
 use tempfile::NamedTempFile;
 use tidewater_dev::send;
 
@@ -54,7 +55,17 @@ struct Phone {
 }
 
 impl Workload {
+    /// Up to 0.4.1, Tidewater had no such call.
+    pub fn can_phones_pull(&self) -> bool {
+        let path = format!("/db/{}/sync/pull", self.header.databases[0]);
+        let pull = self.nodes[0].1.prepare(Method::POST, &path).json(&json!({}));
+        !send(pull).is_err_and(|failure| failure.status == 404)
+    }
+
     pub(super) fn sync_a_phone(&self, rng: &mut StdRng) {
+        if self.phones_wait.load(SeqCst) {
+            return self.rest(rng, 600);
+        }
         let (db, behind) = (self.any_database(rng), rng.random_range(0..2));
         let file = NamedTempFile::new().expect("the disk has room");
         let mut phone = Phone { pull: json!({}), schema: Schema::default(), file };
