@@ -41,6 +41,8 @@ use trials::Trials;
 use witness::Witness;
 
 pub const TICK: Duration = Duration::from_millis(50);
+/// A node that has had no tick for this long was paused.
+const PAUSE_TIME: Duration = Duration::from_secs(1);
 const BEAT_TIME: Duration = Duration::from_millis(500);
 const RETRY_TIME: Duration = Duration::from_millis(200);
 /// An offer that waits this long sends its node to look at `head`. It or a put is then late.
@@ -152,6 +154,7 @@ pub struct Node<Caller> {
     /// Nor does one beat that edges can't reach, if they reach another.
     pub stands_aside: bool,
     next_beat: Duration,
+    last_step: Option<Duration>,
 }
 
 impl<Caller> Node<Caller> {
@@ -177,6 +180,7 @@ impl<Caller> Node<Caller> {
             trials: Trials::default(),
             stands_aside: false,
             next_beat: Duration::ZERO,
+            last_step: None,
         }
     }
 
@@ -207,6 +211,7 @@ impl<Caller> Node<Caller> {
 
     pub fn step(&mut self, input: Input<Caller>, now: Now, out: &mut Vec<Output<Caller>>) {
         let earlier = out.len();
+        self.discount_a_pause(now);
         match input {
             Input::Tick => {}
             Input::Ship(caller, Shipment { sender: Some(sender), is_question: true, .. }) => {
@@ -264,6 +269,16 @@ impl<Caller> Node<Caller> {
                 Output::PutHead(_) => self.puts.begin(None, now.elapsed),
                 _ => {}
             }
+        }
+    }
+
+    /// Time in which this node stood still says nothing about the store. If it counted, the node
+    /// would take the store for slow, and would be late to replace a committer that has died.
+    fn discount_a_pause(&mut self, now: Now) {
+        let gap = self.last_step.replace(now.elapsed).map(|last| now.elapsed.saturating_sub(last));
+        if let Some(pause) = gap.filter(|gap| *gap >= PAUSE_TIME) {
+            self.puts.discount(pause);
+            self.trials.discount(pause);
         }
     }
 
@@ -411,5 +426,28 @@ impl<Caller> Node<Caller> {
             self.witness.begin_read();
             out.push(Output::ReadHead);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_model::Timestamp;
+
+    /// The time to take over, after a commit of eight seconds during which the node had so many ticks.
+    fn takeover_time_after(ticks: u32) -> Duration {
+        let mut node = Node::<()>::new(NodeId(1), ClusterId::default(), 1, 0);
+        let at = |elapsed| Now { wall: Timestamp::default(), elapsed };
+        node.puts.begin(None, Duration::ZERO);
+        (0..ticks).for_each(|tick| node.step(Input::Tick, at(tick * TICK), &mut Vec::new()));
+        let end = at(160 * TICK);
+        node.step(Input::HeadPut(None), end, &mut Vec::new());
+        node.takeover_time(end)
+    }
+
+    #[test]
+    fn a_slow_store_puts_off_a_takeover_but_a_pause_of_the_node_does_not() {
+        assert_eq!(takeover_time_after(160), LONGEST_TAKEOVER_TIME);
+        assert_eq!(takeover_time_after(1), TAKEOVER_TIME);
     }
 }

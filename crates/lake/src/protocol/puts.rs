@@ -40,6 +40,11 @@ impl Puts {
         }
     }
 
+    /// Leaves this time out of the puts that are under way.
+    pub fn discount(&mut self, pause: Duration) {
+        self.began.values_mut().for_each(|began| *began += pause);
+    }
+
     pub fn slowest(&self, now: Duration) -> Duration {
         if now < self.slowest.1 + SLOWNESS_LASTS { self.slowest.0 } else { Duration::ZERO }
     }

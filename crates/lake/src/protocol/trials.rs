@@ -37,6 +37,11 @@ impl Trials {
         (self.ended, self.took, self.has_last_failed) = (now, took.unwrap_or_default(), !is_stored);
     }
 
+    /// Leaves this time out of the trial that is under way.
+    pub fn discount(&mut self, pause: Duration) {
+        self.began = self.began.map(|began| began + pause);
+    }
+
     /// How long a request takes. Zero unless a round has lately been late.
     pub fn latency(&self, now: Duration) -> Duration {
         if now < self.ended + ANSWER_LASTS { self.took } else { Duration::ZERO }
