@@ -70,10 +70,11 @@ pub fn empty_file() -> Vec<u8> {
 }
 
 /// The client syncs after each write, and reports a failure of that as the write's. So no error of a
-/// request for frames may say that it is safe to try again.
+/// request for frames may say that it is safe to try again. A lasting one keeps its code, which names the remedy.
 pub fn after_a_write(error: Error) -> Error {
     if !error.code.is_transient() {
-        return error;
+        let message = format!("{}. If this ended a write, that may have committed", error.message);
+        return error.code.error(message);
     }
     Code::OutcomeUnknown.error(format!(
         "the local file could not be synced ({}). If this ended a write, that may have committed: \

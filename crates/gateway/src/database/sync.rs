@@ -36,7 +36,8 @@ impl Databases {
         path: SyncPath,
     ) -> Result<Response> {
         let call = Call { databases: self, target, token: Headers::from(&head.headers).bearer() };
-        call.rights()?;
+        let may_end_a_write = matches!(path, SyncPath::Frames { .. }) && head.method == Method::GET;
+        call.rights().map_err(|it| if may_end_a_write { libsql::after_a_write(it) } else { it })?;
         let mut response = match (path, &head.method) {
             _ if target.moment.is_some() => return Err(no_past()),
             (SyncPath::Frames { .. }, &Method::POST) => return Err(libsql::no_raw_pages()),

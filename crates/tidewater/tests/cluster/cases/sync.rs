@@ -8,6 +8,7 @@ cases! {
     promise_pushes_apply_once_or_are_rejected,
     promise_pushes_keep_their_meaning_across_releases,
     promise_replicas_script_with_a_pragma_is_unseen_by_the_server,
+    promise_replicas_write_is_applied_though_it_gets_conflict,
     promise_sync_marks_outlast_faults_and_restores,
     promise_tursos_clients_are_refused_by_name,
     stop_own_view_of_an_older_replica_breaks_at_a_rename,
