@@ -14,6 +14,7 @@ cases! {
     stop_own_view_of_an_older_replica_breaks_at_a_rename,
     stop_replica_first_opened_while_the_lake_is_away_never_syncs,
     stop_replica_killed_in_a_sync_never_syncs_again,
+    stop_replica_of_a_database_left_on_a_retired_version_never_syncs fails with "jobs and the replica",
     stop_replica_stops_syncing_while_the_catalog_is_away,
     stop_replicas_migrate_is_told_to_use_migrate fails with "foreign keys stay on",
     stop_replicas_never_sync_again_after_a_later_release_is_withdrawn,
