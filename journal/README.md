@@ -101,6 +101,7 @@ bug, named after its symptom.
 - [The front door on an edge's loop](door-on-the-loop.md)
 - [A loop's links to other edges](links.md), and [those that fail only some of the time](bad-links.md)
 - [Where the time goes at the whole peak](where-the-time-goes.md), and [later runs on real machines](peak-again.md)
+- [The whole peak, audited](whole-peak.md)
 - [Comparing variants within one run](comparing-variants.md)
 - [Using every core](threads.md), before the loop
 - [Working in turns](turns.md)
@@ -189,5 +190,7 @@ bug, named after its symptom.
 - [The baseline](baseline.md)
 - [Climbing to the full size](full-size.md)
 - [The runs behind 0.2.0's figures](figures-0.2.0.md)
+- [The runs behind 0.5.0's figures](figures-0.5.0.md), and [those that were not measured again](figures-before-0.5.0.md)
+- [A first reading of the shortened manual](first-reading.md)
 - [The runs behind 0.3.0's figures](figures-0.3.0.md)
 - [What the fixes cost against 0.3.0](cost-of-the-fixes.md)

@@ -42,7 +42,7 @@ work than cores. The builds also differ by other commits, so only the bytes are 
 The CPU did not fall at this rate. Eviction left the top of the profile, and fetching pages was 11% of it. System calls were
 40%, many of them for sockets. The likely reason is that requests no longer queue, and so share fewer turns, but that was not shown.
 
-The figures for disk are in [the manual](../docs/performance.md#databases-and-schemas). A page of 30 rows misses its target of
+The figures for disk are in [the manual](figures-before-0.5.0.md#databases-and-schemas). A page of 30 rows misses its target of
 130 KB. It needs about 35 pages, and one slot in four lies across two of the device's blocks. Aligning slots was not tried.
 Aged rows miss their target of 1.2 times the disk too. Their schema's pages are no longer shared, and packs may keep a third in garbage.
 That figure leaves out the log.

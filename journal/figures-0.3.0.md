@@ -98,7 +98,7 @@ Once each, at `6aaa83d`.
 
 ## Other requests
 
-[The manual's second table](../docs/performance.md#other-requests) is one run at `6aaa83d`. Every figure in it, PostgreSQL's too,
+[The manual's second table](figures-before-0.5.0.md#other-requests) is one run at `6aaa83d`. Every figure in it, PostgreSQL's too,
 is about twice that of [0.2.0's run](figures-0.2.0.md#other-requests), because the host was slower. A result of 10,000 rows
 costs 2.1 times PostgreSQL's CPU and a transaction of 100 statements 1.6 times, against 1.9 and 1.6 before. Nothing was
 done for either.

@@ -1,7 +1,7 @@
 # Reading only what was asked for
 
 Four readers did work in proportion to a whole table, or to the number of tables. Each has a case that counts requests or
-bytes, and [the figures](../docs/performance.md#reading-part-of-the-lake) are in the manual.
+bytes, and [the figures](figures-before-0.5.0.md#reading-part-of-the-lake) are in the manual.
 
 ## Filters
 
