@@ -28,4 +28,7 @@ with cluster() as c:
     replica.process.kill()
     [[count]] = c.rows("acme", "SELECT count(*) FROM payments")
     is_told = not error or "may have committed" in error or "OUTCOME_UNKNOWN" in error
-    finish(is_told or count == 0, f"the home has {count} payments, and the write got: {error or 'success'}")
+    finish(
+        is_told or count == 0,
+        f"the home has {count} payments, and the write got: {error or 'success'}",
+    )
