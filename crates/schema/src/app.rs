@@ -27,6 +27,7 @@ const CACHED_LENSES: usize = 256;
 
 /// By the version of the database, then of the client.
 type Lenses = BTreeMap<(Version, Version), Arc<Lens>>;
+type Turns = BTreeMap<(Version, Version), Weak<Mutex<()>>>;
 type Suspects = BTreeMap<Version, Arc<[SuspectIndex]>>;
 type LastKeys = BTreeMap<Version, Arc<[ForeignKey]>>;
 
@@ -44,6 +45,8 @@ struct Versions {
     /// In the order of their withdrawals.
     withdrawn: Vec<Withdrawn>,
     lenses: Mutex<Lenses>,
+    /// Whoever builds a lens holds its lock.
+    building: Mutex<Turns>,
     /// The answers of [`App::reads_rows`].
     tested: Mutex<BTreeMap<Version, bool>>,
     /// No version that is published today adds to them.
@@ -240,10 +243,23 @@ impl App {
         let shorten = || {
             let kept = self.stored_from(self.first()).take_while(|it| it.version <= version);
             let mut app = Self::from_iter(kept.cloned());
-            Arc::make_mut(&mut app.0).later_terms = later_terms;
+            let versions = Arc::make_mut(&mut app.0);
+            versions.later_terms = later_terms;
+            versions.lenses = Mutex::new(self.lenses_up_to(version));
             app
         };
         self.0.shortened.lock().entry((version, later_terms)).or_insert_with(shorten).clone()
+    }
+
+    /// Those that it has built, and that would be the same without its later versions. A stage or a pause
+    /// hands most of an app's traffic to a shorter app at once, which could serve none of it without them.
+    fn lenses_up_to(&self, version: Version) -> Lenses {
+        let mut lenses = self.0.lenses.lock().clone();
+        let is_as_published = self.0.replaced.is_empty();
+        lenses.retain(|&(stored, _), _| {
+            is_as_published && stored <= version && !self.is_withdrawn(stored)
+        });
+        lenses
     }
 
     /// Shares all that it has, lenses included, with every equal app in the process that does so.
@@ -491,6 +507,11 @@ impl App {
         if let Some(lens) = self.known_lens(stored, client) {
             return Ok(lens);
         }
+        let turn = self.turn_to_build(stored, client);
+        let _building = turn.lock();
+        if let Some(lens) = self.known_lens(stored, client) {
+            return Ok(lens);
+        }
         let lens = Arc::new(self.build_lens(stored, client)?);
         crate::sql::effort::end_if_stopped();
         let mut lenses = self.0.lenses.lock();
@@ -498,6 +519,15 @@ impl App {
             lenses.pop_first();
         }
         Ok(lenses.entry((stored, client)).or_insert(lens).clone())
+    }
+
+    /// Hundreds of requests may find a lens missing while it is built. They wait for that one.
+    fn turn_to_build(&self, stored: Version, client: Version) -> Arc<Mutex<()>> {
+        let mut building = self.0.building.lock();
+        building.retain(|_, turn| turn.strong_count() > 0);
+        let turn = building.get(&(stored, client)).and_then(Weak::upgrade).unwrap_or_default();
+        building.insert((stored, client), Arc::downgrade(&turn));
+        turn
     }
 
     fn build_lens(&self, stored: Version, client: Version) -> Result<Lens> {

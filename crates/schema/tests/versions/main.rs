@@ -1,5 +1,6 @@
 //! Versions published one after another, on one database outside the engine.
 
+mod bursts;
 mod changes;
 mod differential;
 mod earlier;

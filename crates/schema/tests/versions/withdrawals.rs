@@ -310,6 +310,24 @@ fn a_pause_holds_only_the_lock_of_its_own_version() {
 }
 
 #[test]
+fn a_held_database_keeps_the_lenses_that_no_later_version_has_changed() {
+    let (first, second) = (Version(1), Version(2));
+    let mut fleet = Fleet::new("CREATE TABLE t(a CHECK (a > 0))");
+    let lens = fleet.app.lens(first, None).unwrap();
+    fleet.publish(&rebuild("(a CHECK (a > 5))"));
+    fleet.app.lens(second, None).unwrap();
+    fleet.pause();
+    let held = fleet.app.held_at(first);
+    assert!(held.known_lens(first, first).is_some_and(|it| Arc::ptr_eq(&it, &lens)));
+    assert!(held.past_lens(second, second).is_err());
+
+    let before = fleet.app.past_lens(second, first).unwrap().id();
+    fleet.withdraw();
+    assert_ne!(fleet.app.past_lens(second, first).unwrap().id(), before);
+    assert_eq!(fleet.app.up_to(second).past_lens(second, first).unwrap().id(), before);
+}
+
+#[test]
 fn releases_are_withdrawn_in_turn_from_whichever_version_a_database_has() {
     for reached in 1..=4 {
         let mut fleet = Fleet::new("CREATE TABLE t(a, b TEXT, c); CREATE TABLE u(t)");
