@@ -41,6 +41,11 @@ def counts(text: str) -> list[int]:
     return [count(it) for it in text.split(",")]
 
 
+def edges(text: str) -> tuple[str, int]:
+    region, _, number = text.partition("=")
+    return region, count(number)
+
+
 def percent(text: str) -> float:
     if not 0 < (number := float(text.removesuffix("%"))) <= 1000:
         raise ValueError
@@ -57,6 +62,7 @@ def add_preparing_options(step: argparse.ArgumentParser) -> None:
     option("--databases", type=count, help="in all regions together (default: by --percent)")
     option("--rows", type=count, default=30, help="the mean for a database")
     option("--edge-rate", type=count, default=1000, help="the most writes a second for an edge")
+    option("--edges", type=edges, action="append", default=[], help="REGION=N, whatever its rate")
     option("--stacks", action="store_true", help="tell computing, sending and disk apart, by perf")
     option("--seed", type=int, default=random.randrange(1 << 30))
     option("--latency", default="60-200", metavar="MS-MS", help="round trips between regions")

@@ -41,7 +41,9 @@ def prepare(args: Arguments) -> None:
     rate = round(PEAK_WRITES * args.percent / 100)
     databases = args.databases or round(PEAK_DATABASES * args.percent / 100)
     needs = {region: share * rate / args.edge_rate for region, share in shares.items()}
-    edges = place_edges(hosts["edge"], needs)
+    if unknown := dict(args.edges).keys() - shares.keys():
+        sys.exit(f"--edges names {min(unknown)}, and the regions are r01 to r{args.regions:02}")
+    edges = place_edges(hosts["edge"], needs, dict(args.edges))
     init = [args.program, "init", args.folder, "--port", str(args.port), "--data", "."]
     init += [f"--edge={region}={','.join(names)}" for region, names in edges.items()]
     init += [f"--lake={host.name}" for host in hosts["lake"]]
@@ -98,9 +100,11 @@ def least_busy(hosts: list[Host], cost: float) -> Host:
     return host
 
 
-def place_edges(hosts: list[Host], needs: dict[str, float]) -> dict[str, list[str]]:
+def place_edges(
+    hosts: list[Host], needs: dict[str, float], chosen: dict[str, int]
+) -> dict[str, list[str]]:
     """Each region's hosts, given the edges that it would fill. It has at most one on a host."""
-    counts = {it: min(max(math.ceil(needs[it]), 3), len(hosts)) for it in needs}
+    counts = {it: min(max(chosen.get(it, math.ceil(needs[it])), 3), len(hosts)) for it in needs}
     for region in sorted(needs, key=lambda it: -needs[it] / counts[it]):
         cost = (needs[region] / counts[region]) ** COST_POWER
         for _ in range(counts[region]):

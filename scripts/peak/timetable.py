@@ -127,6 +127,8 @@ def run(args: Arguments) -> None:
         thread.start()
     for thread in threads:
         thread.join()
+    # `collect` waits for this step, also on a host whose part has ended early.
+    it.wait_for(1)
     it.play(lambda: audit(args))
     sys.exit(not it.went_well)
 
