@@ -157,8 +157,10 @@ def adjust_settings(args: Arguments, hosts: list[Host], rate: int, databases: in
         settings["edge"]["page_cache"] = max(cache, LEAST_PAGE_CACHE)
     for changes in args.set:
         overlay(settings, changes)
-    lines = [f"{key} = {as_toml(value)}\n" for key, value in settings.items()]
-    (args.folder / "cluster.toml").write_text("".join(lines))
+    # `init` adds a node by appending such a table.
+    nodes = [f"\n[[node]]\n{as_lines(node)}" for node in settings["node"]]
+    others = as_lines({key: value for key, value in settings.items() if key != "node"})
+    (args.folder / "cluster.toml").write_text(others + "".join(nodes))
     return settings
 
 
@@ -170,9 +172,13 @@ def overlay(settings: Json, changes: Json) -> None:
             settings[key] = change
 
 
+def as_lines(table: Json) -> str:
+    return "".join(f"{key} = {as_toml(value)}\n" for key, value in table.items())
+
+
 def as_toml(value: Any) -> str:
     if isinstance(value, dict):
         return "{" + ", ".join(f"{key} = {as_toml(it)}" for key, it in value.items()) + "}"
     if isinstance(value, list):
-        return "[" + ",\n  ".join(map(as_toml, value)) + "]"
+        return "[" + ", ".join(map(as_toml, value)) + "]"
     return json.dumps(value)

@@ -150,9 +150,11 @@ def audit(args: Arguments) -> None:
         rows = cluster.query(checks[number]["sql"], moment, number)["rows"]
         return [int(value or 0) for value in rows[0]]
 
+    # Several that each keep a table's rows don't fit the lake's memory, and then take minutes.
+    plain = [number for number, it in enumerate(checks) if "FROM (" not in it["sql"]]
     with ThreadPoolExecutor(len(cluster.lakes)) as pool:
-        answers = pool.map(answer, range(len(checks)))
-        sums = {check["name"]: row for check, row in zip(checks, answers, strict=True)}
+        rows = dict(zip(plain, pool.map(answer, plain), strict=True))
+    sums = {it["name"]: rows.get(number) or answer(number) for number, it in enumerate(checks)}
     lake = json.loads(cluster.call(cluster.calm_node(), "/v1/lake", timeout=PATIENCE))
     note(args.logs, "audit", run=args.name, sums=sums, seconds=time.time() - began, lake=lake)
 
