@@ -1,9 +1,12 @@
-//! Lets a query go on past a page that isn't at hand, so that one run asks for all the pages that it lacks.
+//! Lets a request go on past a page that isn't at hand, so that one run asks for all the pages that it lacks.
 //!
 //! The missing page gets a stand-in: a leaf with the keys that its parent says may be there, and rows of
 //! NULLs. SQLite then goes where the real query will most likely go, whether that is along a table or from an
-//! index to scattered rows. **From the first stand-in on, the call can only end as over budget,** and its
-//! connection forgets all pages when it is given back. So a wrong guess costs some reads, and nothing else.
+//! index to scattered rows. A write gets leaves in which it finds no row, so it goes on to its other indexes, and
+//! to its transaction's next statement.
+//!
+//! **From the first stand-in on, the call can only end as over budget.** It captures and commits nothing more, and
+//! its connection forgets all pages when it is given back. So a wrong guess costs some reads, and nothing else.
 
 use crate::btree::{self, Branch, Leaf};
 use crate::{PAGE_BYTES, Page};
@@ -11,13 +14,23 @@ use std::cell::Cell;
 
 /// A missing page's parent is looked for among this many of the branches that were read last.
 const BRANCHES: usize = 16;
-/// After its first stand-in, a query gets this many more, and may do this many steps of work.
+/// After its first stand-in, a call gets this many more, and may do this many steps of work.
 const STAND_INS: u8 = 32;
 pub const STEPS: u64 = 6000;
 
+/// What the running statement does with its pages.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    Query,
+    Write,
+}
+
 #[derive(Default)]
 pub struct Ahead {
-    is_allowed: Cell<bool>,
+    /// `None` while no stand-in is allowed.
+    purpose: Cell<Option<Purpose>>,
+    /// Whether a page has been refused since this was last taken.
+    pub has_missed: Cell<bool>,
     branches: [Cell<u32>; BRANCHES],
     branches_read: Cell<usize>,
     /// The first that the statement has read, or had a stand-in for.
@@ -28,12 +41,13 @@ pub struct Ahead {
 }
 
 impl Ahead {
-    /// `is_allowed` is only for a statement that writes nothing, and whose call can be made again.
-    pub fn during<T>(&self, is_allowed: bool, statement: impl FnOnce() -> T) -> T {
-        self.is_allowed.set(is_allowed);
+    /// Only a statement whose call can be made again may have a `purpose`.
+    pub fn during<T>(&self, purpose: Option<Purpose>, statement: impl FnOnce() -> T) -> T {
+        self.purpose.set(purpose);
+        self.has_skipped_rows.set(false);
         self.first_leaf.set(None);
         let result = statement();
-        self.is_allowed.set(false);
+        self.purpose.set(None);
         result
     }
 
@@ -53,7 +67,7 @@ impl Ahead {
         page: &mut Page,
         mut read: impl FnMut(u32, &mut Page) -> bool,
     ) -> Option<()> {
-        (self.is_allowed.get() && self.stand_ins.get() < STAND_INS).then_some(())?;
+        let purpose = self.purpose.get().filter(|_| self.stand_ins.get() < STAND_INS)?;
         let (count, mut parent) = (self.branches_read.get(), [0; PAGE_BYTES]);
         let mut branches = (count.saturating_sub(BRANCHES)..count).rev();
         let place = branches.find_map(|at| {
@@ -65,6 +79,12 @@ impl Ahead {
         let is_driving =
             !parent.is_of_table() && first_leaf.is_some_and(|it| parent.place_of(it).is_some());
         match parent.is_of_table() {
+            // A leaf can't be empty, so it has a row that no search for a rowid comes here for.
+            true if purpose == Purpose::Write => {
+                let before = parent.rowids_under(place)?.start().checked_sub(1)?;
+                leaf.add_rows(before..=before)
+            }
+            false if purpose == Purpose::Write => leaf.add_key(parent.key_near(place)?),
             _ if self.has_skipped_rows.replace(is_driving) && !is_driving => return None,
             true => leaf.add_rows(parent.rowids_under(place)?),
             // All that the statement will read depends on its first index.

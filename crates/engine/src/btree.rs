@@ -20,6 +20,9 @@ const AMBIGUOUS_PAGES: u32 = 1 << 24;
 const MAP_EVERY: u32 = PAGE_BYTES as u32 / 5 + 1;
 const UNUSED_PAGE: u32 = (1 << 30) / PAGE_BYTES as u32;
 
+/// Where the file's header has the highest root. Auto-vacuum keeps all roots at the file's start.
+const HIGHEST_ROOT: usize = 52;
+
 /// A stand-in has this many rows at most, and this many if its parent gives only one of its ends.
 const MOST_ROWS: i64 = 60;
 const OPEN_ROWS: i64 = 16;
@@ -28,6 +31,15 @@ const EMPTY_RECORD: [u8; 2] = [2, 0];
 
 pub fn is_branch(page: &Page) -> bool {
     matches!(page[0], INDEX_BRANCH | TABLE_BRANCH)
+}
+
+pub fn is_map(number: u32) -> bool {
+    number % MAP_EVERY == 1 || number == UNUSED_PAGE + 1
+}
+
+/// Each page before this one is a root or a map.
+pub fn end_of_roots(first_page: &Page) -> u32 {
+    u32::from_be_bytes(*first_page[HIGHEST_ROOT..].first_chunk().expect("a page is longer"))
 }
 
 /// Whether a page with this first byte probably leads to others, and so serves more requests than one of rows.
@@ -40,8 +52,7 @@ pub fn leads_to_rows(first_byte: u8) -> bool {
 /// SQLite never reads those bytes, and leaves there whatever the page held before: a root that has split still
 /// has all its rows. Zeros take no room in the cache or on the disk.
 pub fn clear_gap(number: u32, page_count: u32, page: &mut Page) {
-    let is_map = number % MAP_EVERY == 1 || number == UNUSED_PAGE + 1;
-    if is_map || page_count >= AMBIGUOUS_PAGES {
+    if is_map(number) || page_count >= AMBIGUOUS_PAGES {
         return;
     }
     let header_bytes = match page[0] {

@@ -10,6 +10,7 @@ use crate::shape::{Own, Shape};
 use crate::sqlite::{File, Handle, Prepared, prefetch};
 use crate::statistics::{Digest, Name};
 use crate::syntax::Kind;
+use crate::tree_roots::TreeRoots;
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -216,8 +217,9 @@ pub struct Statement {
     pub kind: Kind,
     pub writes: bool,
     pub inserts: bool,
-    /// Whether it is a query that may [run ahead](crate::ahead) of a missing page.
+    /// Whether it may [run ahead](crate::ahead) of a missing page.
     pub may_run_ahead: bool,
+    pub roots: TreeRoots,
     pub reads_remnants: bool,
     pub index_use: IndexUse,
     pub parameters: Vec<Option<String>>,

@@ -11,6 +11,7 @@ use crate::meter::{BYTES_TO_A_STEP, Meter, PAGE_STEPS, Stop};
 use crate::rewrite::Overflow;
 use crate::scratch::ScratchFile;
 use crate::sqlite::{self, File, RowChange};
+use crate::tree_roots::{RootWatch, TreeRoots};
 use crate::{Context, PAGE_BYTES, Page, PageFault};
 use rusqlite::hooks::{AuthContext, Authorization};
 use std::cell::{Cell, OnceCell, RefCell};
@@ -24,6 +25,7 @@ pub struct Host<'a> {
     pub guard: Guard,
     pub meter: Meter,
     pub ahead: Ahead,
+    roots: RootWatch,
     /// How much the call may change, and how large it may make the database.
     pub most_change_bytes: Cell<usize>,
     pub most_database_bytes: Cell<u64>,
@@ -66,6 +68,7 @@ impl<'a> Host<'a> {
             guard,
             meter: Meter::new(context.budget, context.client.cloned()),
             ahead: Ahead::default(),
+            roots: RootWatch::default(),
             most_change_bytes: limits::TRANSACTION_BYTES.into(),
             most_database_bytes: limits::DATABASE_BYTES.into(),
             overflow: OnceCell::new(),
@@ -89,6 +92,19 @@ impl<'a> Host<'a> {
     /// Whether the call will make a record. A row that is saved unchanged makes one, but writes no page.
     pub fn has_committed(&self) -> bool {
         self.draft.borrow().is_written() || self.capture.borrow().has_committed()
+    }
+
+    /// Adds the roots that a statement's run has read to those that are `known` of it. If the run has missed a
+    /// page, it asks for the others.
+    pub fn follow_up_roots(&self, known: &mut TreeRoots) {
+        let read = self.roots.take();
+        if self.ahead.has_missed.take() {
+            let mut page = [0; PAGE_BYTES];
+            for root in known.without(&read) {
+                _ = self.draft.borrow_mut().read(File::Main, root, &mut page);
+            }
+        }
+        known.learn(&read);
     }
 
     pub fn check_size(&self) -> Result<(), Halt> {
@@ -117,8 +133,14 @@ impl sqlite::Host for Host<'_> {
         self.meter.spend(PAGE_STEPS)?;
         let read = self.draft.borrow_mut().read(file, number, page);
         let again = |number, page: &mut _| self.draft.borrow_mut().read(file, number, page).is_ok();
+        if read == Err(PageFault::WouldBlock) {
+            self.ahead.has_missed.set(true);
+        }
         match (read, file) {
-            (Ok(()), File::Main) => self.ahead.note_read(number, page),
+            (Ok(()), File::Main) => {
+                self.ahead.note_read(number, page);
+                self.roots.note_read(number, page);
+            }
             (Ok(()), _) => {}
             (Err(PageFault::WouldBlock), File::Main)
                 if self.ahead.stand_in(number, page, again).is_some() =>
@@ -230,7 +252,7 @@ impl sqlite::Host for Host<'_> {
     }
 
     fn row_changing(&self, change: &RowChange<'_>) {
-        if self.meter.spend(0).is_err() {
+        if self.meter.spend(0).is_err() || self.meter.is_void() {
             return;
         }
         // If SQLite can't expand a `zeroblob` here, it frees the row and goes on to store it.

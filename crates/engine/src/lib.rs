@@ -50,6 +50,7 @@ mod stale_entries;
 mod statistics;
 mod syntax;
 mod trail;
+mod tree_roots;
 mod unreported;
 mod upgrade;
 mod warm_up;

@@ -231,7 +231,8 @@ impl Meter {
 
     /// Once a client's statement has committed, it is too late for it to fail.
     pub fn may_commit(&self) -> bool {
-        let may = self.pace(if self.is_inline() { 0 } else { STEPS_BETWEEN_LOOKS }).is_ok();
+        let may = !self.is_void()
+            && self.pace(if self.is_inline() { 0 } else { STEPS_BETWEEN_LOOKS }).is_ok();
         if may && self.request_ends.get().is_some() {
             self.stop_timing();
         }
@@ -379,8 +380,18 @@ impl Meter {
         self.next_look.update(|next| next.min(until + 1));
     }
 
+    /// The same for a call that has stopped at a missing page, which may then go on.
+    pub fn make_void_instead(&self, steps: u64) {
+        self.stop.take();
+        self.make_void(steps);
+    }
+
     pub fn is_void(&self) -> bool {
         self.void_until.get().is_some()
+    }
+
+    pub fn stop_if_void(&self) -> Result<(), Stop> {
+        if self.is_void() { Err(self.stop(Stop::OverBudget).into()) } else { Ok(()) }
     }
 
     /// Ends the whole call.

@@ -14,8 +14,8 @@ use crate::runner::{Progress, Rules, Runner};
 use crate::shape::Shape;
 use crate::side::Results;
 use crate::{
-    App, Commit, Context, Done, Rewrite, Transaction, Writes, commands, examination, only_reads,
-    side,
+    App, Commit, Context, Done, Rewrite, Transaction, Writes, ahead, commands, examination,
+    only_reads, side,
 };
 use std::sync::Arc;
 use tidewater_model::planted::planted;
@@ -33,12 +33,20 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
     let may_examine = !context.failed_upgrade && !matches!(context.writes, Writes::Refused(_));
     Host::serve(context, |host| {
         commands::admit(&host.meter, request)?;
-        let (first, keeps_reply) = (shared.side.recall(host, request), keeps_reply(request));
+        let (mut first, keeps_reply) = (shared.side.recall(host, request), keeps_reply(request));
         if keeps_reply
             && host.meter.is_inline()
             && !matches!(first, Ok(Some(_)) | Err(Stop::Refused(_)))
         {
-            Kept(host).ask_for_tail()?;
+            // Nearly every key is new, so its write runs on, to ask for its own pages as well.
+            match Kept(host).ask_for_tail() {
+                Ok(()) if !host.ahead.has_missed.take() => {}
+                Ok(()) | Err(Stop::OverBudget) => {
+                    host.meter.make_void_instead(ahead::STEPS);
+                    first = Ok(None);
+                }
+                Err(stop) => return Err(stop),
+            }
         }
         if let Some(first) = first? {
             return Ok(first);
@@ -390,6 +398,7 @@ fn serve(
 fn run_commands(runner: &mut Runner, request: &SqlRequest) -> Result<Results, Stop> {
     let results = request.commands.iter().map(|command| commands::run(runner, command));
     let results = results.collect::<Result<_, _>>()?;
+    runner.host.meter.stop_if_void()?;
     if !request.close && !runner.is_autocommit() {
         if request.idempotency_key.is_some() {
             let message = "a request with an Idempotency-Key can't leave a transaction open: \

@@ -14,6 +14,7 @@ mod prepare;
 mod references;
 mod writes;
 
+use crate::ahead::Purpose;
 use crate::connection::{Connection, Statement, TextHash};
 use crate::engine::Shared;
 use crate::host::Host;
@@ -275,6 +276,9 @@ impl Runner<'_, '_> {
     }
 
     fn run(&mut self, statement: &mut Statement, call: &sql::Statement) -> Result<Rows, Failure> {
+        if !statement.may_run_ahead {
+            self.host.meter.stop_if_void()?;
+        }
         let named = arguments::named_values(&statement.parameters, &call.args, &call.named_args)?;
         if statement.kind == Kind::Vacuum && !self.is_autocommit() {
             let message = "cannot VACUUM from within a transaction";
@@ -300,6 +304,9 @@ impl Runner<'_, '_> {
         let arguments = call.args.iter().chain(named).map(Value::as_ref);
         let result = self.step(statement, arguments, call.want_rows);
         self.host.meter.carry_on(0)?;
+        if self.host.meter.is_void() {
+            return Ok(Rows::default());
+        }
         // FTS writes out the rows that it held back whenever it sees fit, even for a read.
         let has_captured = captured != self.host.capture.borrow().bytes();
         if has_captured && self.progress.sequences.is_none() {
@@ -335,20 +342,24 @@ impl Runner<'_, '_> {
                 let on_row = |row: Row<'_>| {
                     !wanted || host.meter.is_void() || keep(host, row.values(), &mut values, room)
                 };
-                let may_run_ahead = statement.may_run_ahead && host.meter.is_inline();
+                let purpose = if statement.writes { Purpose::Write } else { Purpose::Query };
+                let purpose =
+                    (statement.may_run_ahead && host.meter.is_inline()).then_some(purpose);
                 let failed = || {
                     if host.meter.has_stopped() { handle.last_code() } else { handle.last_error() }
                 };
                 let run = || statement.prepared.run(arguments, on_row, failed);
-                match journals {
+                host.ahead.during(purpose, || match journals {
                     true => tidewater_sqlite::journaling(handle, run),
-                    false => host.ahead.during(may_run_ahead, run),
-                }
+                    false => run(),
+                })
             })
         };
         // SQLite may plan it again, for its arguments.
         let ran = planning_by(self.planning.as_ref().map(|it| it as _), watched);
-        if host.meter.is_void() {
+        host.follow_up_roots(&mut statement.roots);
+        // Only an open transaction goes on, as nothing is settled between its statements.
+        if host.meter.is_void() && (ran.is_err() || handle.is_autocommit()) {
             host.meter.stop(Stop::OverBudget);
         }
         let failure = ran.err().map(|error| self.explain(error));

@@ -29,6 +29,7 @@ impl Runner<'_, '_> {
 
     /// Has no effect on the database or the connection. A pragma comes with what to do for it.
     pub(super) fn prepare(&mut self, sql: &str) -> Result<(Statement, Option<Handling>), Failure> {
+        self.host.meter.stop_if_void()?;
         if sql.len() > limits::SQL_BYTES {
             let mib = limits::SQL_BYTES >> 20;
             let message = format!("the statement is over {mib} MiB: split it, or use arguments");
@@ -103,7 +104,9 @@ impl Runner<'_, '_> {
         let statement = Statement {
             text: Box::default(),
             basis: None,
-            may_run_ahead: kind == Kind::Rows && !writes && !prepared.uses_virtual_tables(),
+            may_run_ahead: matches!(kind, Kind::Rows | Kind::Begin { .. })
+                && !prepared.uses_virtual_tables(),
+            roots: Default::default(),
             prepared,
             kind,
             writes,

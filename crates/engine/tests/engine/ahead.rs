@@ -1,9 +1,9 @@
-//! Queries over pages that aren't at hand.
+//! Requests over pages that aren't at hand.
 
 use crate::support::*;
 use std::collections::BTreeSet;
 use tidewater_engine::*;
-use tidewater_model::sql::{Command, SqlRequest};
+use tidewater_model::sql::{Command, SqlError, SqlRequest};
 
 const TABLES: &str = "
     CREATE TABLE parents(id TEXT PRIMARY KEY, body);
@@ -21,6 +21,18 @@ const TABLES: &str = "
     INSERT INTO keyed SELECT i, substr(text, 1, 100) FROM n;
     INSERT INTO long SELECT i || text, text || text || text || text FROM n WHERE i < 300;
     DELETE FROM t WHERE id BETWEEN 2000 AND 2500 AND id % 5 > 0;";
+
+const JOBS: &str = "
+    CREATE TABLE jobs(id TEXT PRIMARY KEY, parent REFERENCES parents ON DELETE CASCADE,
+        number UNIQUE, customer NOT NULL, status, body);
+    CREATE INDEX by_parent ON jobs(parent);
+    CREATE INDEX by_customer ON jobs(customer);
+    CREATE TABLE log(id INTEGER PRIMARY KEY AUTOINCREMENT, job, status);
+    CREATE TRIGGER logs AFTER UPDATE OF status ON jobs
+        BEGIN INSERT INTO log(job, status) VALUES (new.id, old.status); END;
+    INSERT INTO jobs SELECT 'job ' || (i * 17 % 3001), 'parent ' || (i * 13 % 3001), i, i % 97, 0,
+        substr(text, 1, 50) FROM n WHERE i <= 1000;
+    UPDATE jobs SET status = 1 WHERE number < 300;";
 
 /// It has only the pages that an earlier run has asked for.
 struct Cold<'a> {
@@ -45,12 +57,17 @@ impl Pages for Cold<'_> {
 
 /// Checks the answer against that from pages in memory. Gives how many runs missed, and how many pages.
 fn cold_runs(home: &mut Home, commands: Vec<Command>) -> (usize, usize) {
-    let request = SqlRequest { commands, ..SqlRequest::default() };
+    cold_runs_of(home, &SqlRequest { commands, ..SqlRequest::default() })
+}
+
+fn cold_runs_of(home: &mut Home, request: &SqlRequest) -> (usize, usize) {
     let inline = |pages: &mut dyn Pages| {
-        home.engine.run(&request, Context { budget: Budget::Inline, ..Context::new(pages, None) })
+        home.engine.run(request, Context { budget: Budget::Inline, ..Context::new(pages, None) })
     };
     let Outcome::Done(warm) = inline(&mut home.pages) else { panic!("{request:?}") };
-    assert!(warm.results.iter().all(Result::is_ok), "{:?}", warm.results);
+    let is_expected = |error: &SqlError| error.code.starts_with("SQLITE_CONSTRAINT");
+    let mut errors = warm.results.iter().filter_map(|it| it.as_ref().err());
+    assert!(errors.all(is_expected), "{:?}", warm.results);
     let (held, lacking) = (BTreeSet::from([0, 1]), BTreeSet::new());
     let mut pages = Cold { all: &mut home.pages, held, lacking };
     for misses in 0.. {
@@ -122,4 +139,65 @@ fn a_stand_in_that_lacks_a_row_does_not_cost_the_connection() {
     // A new connection would read dozens of the schema's pages, each in a run of its own.
     let (runs, _) = cold_runs(&mut home, vec![execute("SELECT * FROM sparse WHERE owner = 7")]);
     assert!(runs < 35, "{runs}");
+    let write = "UPDATE t SET owner = 1 WHERE id IN (3, 700)";
+    let all = ["BEGIN", "INSERT INTO t(owner) VALUES (5)", write, "COMMIT"];
+    let (runs, _) = cold_runs(&mut home, all.map(execute).into());
+    assert!(runs < 20, "{runs}");
+}
+
+#[test]
+fn a_write_asks_for_the_pages_of_its_trees_its_statements_and_its_key_together() {
+    let mut home = Home::with(&(TABLES.to_owned() + JOBS));
+    let keyed = |key: &str, statements: &[&str]| SqlRequest {
+        commands: statements.iter().copied().map(execute).collect(),
+        idempotency_key: Some(key.into()),
+        ..SqlRequest::default()
+    };
+    for key in 0..200 {
+        let request = keyed(&key.to_string(), &["UPDATE t SET owner = owner + 1 WHERE id = 9"]);
+        let Outcome::Done(done) = home.attempt(&request, Budget::Full) else { panic!("{key}") };
+        home.apply(done.commit);
+    }
+    let insert = "INSERT INTO jobs VALUES ('job 2 b', NULL, 500.5, 40, 0, 'new')";
+    let other = "INSERT INTO t VALUES (3001, 77, 'parent 5', 'new')";
+    let update = "UPDATE jobs SET status = 2 WHERE id = 'job 17'";
+    // The most runs that may miss, and the most pages.
+    for (statements, runs, pages) in [
+        (&[insert][..], 4, 19),
+        (&[other], 4, 11),
+        (&[update], 5, 12),
+        (&["BEGIN IMMEDIATE", insert, other, "COMMIT"], 6, 25),
+    ] {
+        let found = cold_runs_of(&mut home, &keyed("new", statements));
+        assert!(found.0 <= runs && found.1 <= pages, "{found:?} for {statements:?}");
+    }
+}
+
+#[test]
+fn no_write_rests_on_a_stand_in() {
+    let mut home = Home::with(&(TABLES.to_owned() + JOBS));
+    let writes = [
+        "INSERT INTO jobs VALUES ('job 17', NULL, -1, 1, 0, '')",
+        "INSERT INTO jobs VALUES ('new', 'nobody', -2, 1, 0, '')",
+        "INSERT OR REPLACE INTO jobs VALUES ('job 34', 'parent 9', 700, 1, 0, zeroblob(3000))",
+        "INSERT INTO jobs VALUES ('job 51', NULL, -3, 1, 0, '') ON CONFLICT DO UPDATE SET status = 5",
+        "INSERT OR IGNORE INTO t(id, body) VALUES (1500, 'a'), (2001, 'b'), (2005, 'c')",
+        "INSERT OR ROLLBACK INTO keyed VALUES (500.5, 'a')",
+        "INSERT INTO t(owner, body) SELECT owner, body FROM sparse WHERE owner = 7 LIMIT 5",
+        "INSERT INTO long VALUES (printf('15%.400c', 'q'), zeroblob(2000))",
+        "UPDATE jobs SET status = status + 1, customer = 3 WHERE number BETWEEN 20 AND 23 RETURNING *",
+        "UPDATE t SET body = body || body WHERE id BETWEEN 100 AND 106",
+        "UPDATE sparse SET id = id + 1 WHERE owner = 9 AND id > 0",
+        "DELETE FROM parents WHERE id IN ('parent 13', 'parent 26')",
+        "DELETE FROM keyed WHERE id BETWEEN 100 AND 130",
+        "DELETE FROM t WHERE id > 2990",
+    ];
+    let read = "SELECT changes(), last_insert_rowid(), max(id), (SELECT max(id) FROM log) FROM t";
+    for (at, write) in writes.into_iter().enumerate() {
+        let next = writes[(at + 5) % writes.len()];
+        assert!(cold_runs(&mut home, [write, read].map(execute).into()).0 > 0);
+        cold_runs(&mut home, ["BEGIN", write, read, next, "COMMIT"].map(execute).into());
+        let undone = ["SAVEPOINT a", write, "ROLLBACK TO a", next, "RELEASE a"];
+        cold_runs(&mut home, undone.map(execute).into());
+    }
 }
