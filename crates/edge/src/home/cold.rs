@@ -36,7 +36,7 @@ const WEIGHT_OF_AN_ANSWER: f32 = 1.0 / 32.0;
 /// A fixed [sample](Span::is_sampled) of the packs is always asked for, and always read through the kernel's cache.
 /// While that has less than this share of the sample, the rest is read past it, which takes a fifth less CPU.
 const USELESS_HITS: f32 = 0.25;
-const WEIGHT_OF_A_SAMPLE: f32 = 1.0 / 128.0;
+const WEIGHT_OF_A_SAMPLE: f32 = 1.0 / 32.0;
 
 #[derive(Clone, Copy)]
 pub struct ReadId {
