@@ -32,7 +32,7 @@ where the old was a release build, so the times show only the size of the gain. 
 
 | | Before | After |
 | --- | --- | --- |
-| The reseed, in seconds | 227, 251 | 24, 56 |
+| The reseed, in seconds | 227, 251, 243 | 24, 56, 26 |
 | Snapshots that hold the 48 groups' records | 48 | 4 |
 
 `stop_reseed_takes_many_groups_one_at_a_time` counts those snapshots. Its first version passed without the change, because it counted the catalog among the groups.
