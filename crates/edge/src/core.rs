@@ -22,7 +22,7 @@ use crate::replica::{GroupKey, Replica};
 use crate::staged::Staged;
 use crate::tally::Tally;
 use crate::upgrade_memory::UpgradeMemory;
-use crate::{Config, PeerMessage};
+use crate::{Config, PeerMessage, Read};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::BTreeMap;
 use std::{io, sync::Arc, time::Duration};
@@ -354,6 +354,12 @@ impl Core {
     /// Whether some caller still depends on this node as a leader.
     pub fn is_leading(&self) -> bool {
         self.groups.values().any(Group::is_leading)
+    }
+
+    /// The reads that have been asked for so far. They promise nothing, so they needn't wait for the burst's end.
+    pub fn take_reads(&mut self) -> impl Iterator<Item = Read> {
+        let reads = self.env.outputs.extract_if(.., |it| matches!(it, Output::Read(_)));
+        reads.filter_map(|it| if let Output::Read(read) = it { Some(read) } else { None })
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {

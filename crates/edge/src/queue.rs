@@ -48,20 +48,33 @@ impl Queue {
         self.arrived.is_empty() && self.waiting.is_empty()
     }
 
+    fn fits_in(&self, burst_calls: usize) -> bool {
+        self.waiting.is_empty() && self.arrived.len() <= burst_calls
+    }
+
     fn hold(&mut self, call: Queued) {
         self.waiting.push(share_of(&call), call, self.overload.clock());
     }
 }
 
 impl Core {
-    /// The call begins in [`Core::take_outputs`]. If too many have come, databases take turns.
+    /// The call begins in [`Core::begin_new_calls`] or [`Core::take_outputs`]. If too many have come,
+    /// databases take turns.
     pub fn queue_call(&mut self, id: CallId, from: NodeId, group: GroupId, what: GroupCall) {
         self.queue.arrived.push((id, from, group, what));
     }
 
+    /// Begins the queued calls before the burst ends, unless they have to take turns.
+    pub fn begin_new_calls(&mut self) {
+        if !self.queue.is_empty() && self.queue.fits_in(self.env.config.burst_calls) {
+            self.begin_queued_calls();
+        }
+    }
+
     pub(crate) fn begin_queued_calls(&mut self) {
+        let fits = self.queue.fits_in(self.env.config.burst_calls);
         let mut calls = std::mem::take(&mut self.queue.arrived);
-        if self.queue.waiting.is_empty() && calls.len() <= self.env.config.burst_calls {
+        if fits {
             self.begin_while_quotas_last(&mut calls);
         } else {
             self.take_in(&mut calls);

@@ -105,6 +105,16 @@ impl Poller {
         let polled = self.poll.poll(&mut self.events, Some(timeout));
         self.alarm.is_asleep.store(false, SeqCst);
         self.bell.answer();
+        self.news(polled)
+    }
+
+    /// Gives the sockets' news at once. A bell that has rung still keeps the next wait from sleeping.
+    pub fn look(&mut self) -> io::Result<impl Iterator<Item = Ready>> {
+        let polled = self.poll.poll(&mut self.events, Some(Duration::ZERO));
+        self.news(polled)
+    }
+
+    fn news(&self, polled: io::Result<()>) -> io::Result<impl Iterator<Item = Ready>> {
         match polled {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => {}
@@ -243,6 +253,16 @@ mod tests {
             }
         }
         sender.join().unwrap();
+    }
+
+    #[test]
+    fn a_look_leaves_the_bell_for_the_next_wait() {
+        const LONG: Duration = Duration::from_secs(60);
+        let (mut poller, began) = (Poller::new().unwrap(), Instant::now());
+        poller.bell().ring();
+        assert_eq!(poller.look().unwrap().count(), 0);
+        assert_eq!(poller.wait(LONG).unwrap().count(), 0);
+        assert!(began.elapsed() < LONG, "it slept through a ring");
     }
 
     #[test]

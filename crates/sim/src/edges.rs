@@ -331,7 +331,13 @@ impl World {
         let id = CallId(self.next_serial());
         let Some(running) = self.running(node) else { return };
         running.callers.insert(id, caller);
-        self.tell_group(node, group, move |core| core.queue_call(id, from, group, call));
+        self.tell_group(node, group, move |core| {
+            core.queue_call(id, from, group, call);
+            // A real loop may begin it before it takes other input, or only as the burst ends.
+            if id.0.is_multiple_of(2) {
+                core.begin_new_calls();
+            }
+        });
     }
 
     pub fn serve_node_call(&mut self, node: NodeId, call: &NodeCall, caller: &Caller<NodeStatus>) {

@@ -26,7 +26,6 @@ const LARGE_CALL_BYTES: usize = 1 << 20;
 #[derive(Clone)]
 pub struct Address {
     pub inbox: Inbox,
-    /// It rings the same bell as the inbox.
     pub requests: Tray<Request>,
     /// For its front door, which bounds them.
     pub replies: Tray<(Ticket, Reply)>,
@@ -36,9 +35,12 @@ pub struct Address {
 
 impl Address {
     pub fn new(poller: &Poller) -> Self {
-        let (bell, replies) = (poller.new_bell(), Tray::new(poller.new_bell()));
-        let looked_at = Arc::new(Mutex::new(Instant::now()));
-        Self { inbox: Tray::new(bell.clone()), requests: Tray::new(bell), replies, looked_at }
+        Self {
+            inbox: Tray::new(poller.new_bell()),
+            requests: Tray::new(poller.new_bell()),
+            replies: Tray::new(poller.new_bell()),
+            looked_at: Arc::new(Mutex::new(Instant::now())),
+        }
     }
 }
 

@@ -25,9 +25,11 @@ pub struct Loop {
     pub ways: Ways,
     pub callers: Callers,
     address: Address,
-    /// When the core needs a burst at the latest, and whether it gets one in this turn.
+    /// When the core needs a burst at the latest.
     due: Instant,
-    has_burst: bool,
+    /// Whether it has a reason to be fed, and whether it has been since its last burst ended.
+    wants_feed: bool,
+    is_in_burst: bool,
     next_review: Instant,
     /// If this turn has a review: when each front door had last looked, before the requests were collected.
     looks: Option<Vec<Instant>>,
@@ -45,7 +47,8 @@ impl Loop {
             id: core.env.raft.loop_id(),
             callers: Callers::new(started),
             due: started,
-            has_burst: false,
+            wants_feed: false,
+            is_in_burst: false,
             next_review: started,
             looks: None,
             handed_over: None,
@@ -58,7 +61,11 @@ impl Loop {
     }
 
     pub fn has_rung(&self) -> bool {
-        self.address.inbox.bell.has_rung() || self.ways.bells().into_iter().any(Bell::has_rung)
+        self.bells().any(Bell::has_rung)
+    }
+
+    fn bells(&self) -> impl Iterator<Item = &Bell> {
+        [&self.address.inbox.bell, &self.address.requests.bell].into_iter().chain(self.ways.bells())
     }
 
     pub fn due(&self) -> Instant {
@@ -67,7 +74,7 @@ impl Loop {
 
     /// For the thread that has just got it.
     pub fn move_to(&mut self, poller: &Poller) {
-        poller.adopt(&self.address.inbox.bell);
+        self.bells().for_each(|bell| poller.adopt(bell));
         self.ways.move_to(poller);
     }
 
@@ -76,36 +83,69 @@ impl Loop {
         *self.address.looked_at.lock() = woke;
     }
 
-    /// Takes all that has been sent to it, if it needs a burst. Returns how many calls that has.
-    pub fn collect(&mut self, woke: Instant, mailroom: &Mailroom) -> usize {
-        self.has_burst = self.address.inbox.bell.answer() || self.due <= woke;
-        if self.has_burst {
+    /// Takes the calls for this turn, and returns how many they are. Any that come later wait for the next.
+    pub fn collect_requests(&mut self, woke: Instant, mailroom: &Mailroom) -> usize {
+        self.wants_feed = self.address.requests.bell.answer()
+            || self.address.inbox.bell.has_rung()
+            || self.due <= woke;
+        if self.wants_feed {
             self.looks = (woke >= self.next_review).then(|| mailroom.looks());
             self.address.requests.take(&mut self.requests);
-            self.address.inbox.take(&mut self.inputs);
         }
         self.requests.len()
     }
 
-    /// Feeds the core what has been collected, and carries out what that gives back.
-    pub fn run_burst(&mut self, time: &Time, outside: &mut Outside) {
-        if !self.has_burst {
+    pub fn collect_inputs(&mut self) {
+        if self.address.inbox.bell.answer() {
+            self.wants_feed = true;
+            self.address.inbox.take(&mut self.inputs);
+        }
+    }
+
+    /// Gives the core the time, and the inputs that have been collected.
+    pub fn feed(&mut self, time: &Time, outside: &mut Outside) {
+        if !std::mem::take(&mut self.wants_feed) {
             return;
         }
+        self.is_in_burst = true;
         if self.looks.is_some() {
             self.core.set_lakes(lakes(&outside.net));
             self.core.set_cluster_time(outside.net.cluster_time());
         }
         self.core.set_boot_clock_ahead_by(time.boot_clock_ahead_by);
         self.core.tick(time.now);
-        self.take_requests();
         // Leases are renewed once it is known who has gone, and before anything lets a write commit.
         if let Some(looks) = self.looks.take() {
+            self.take_requests();
             self.next_review = outside.started + time.now.steady + REVIEW_EVERY;
             self.callers.review(&mut self.core, &looks);
             outside.facts.show(&self.core);
         }
         self.take_inputs(&outside.poller);
+        self.go_on(outside);
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
+    /// It must have been fed since they were collected.
+    pub fn begin_calls(&mut self, outside: &mut Outside) {
+        self.is_in_burst = true;
+        self.take_requests();
+        self.go_on(outside);
+    }
+
+    fn go_on(&mut self, outside: &mut Outside) {
+        self.core.begin_new_calls();
+        self.core.take_reads().for_each(|read| outside.reads.push(read));
+    }
+
+    /// Carries out what the core gives back.
+    pub fn end_burst(&mut self, outside: &mut Outside) {
+        if !std::mem::take(&mut self.is_in_burst) {
+            return;
+        }
         self.carry_out(outside);
         let is_done = |_: &mut _| self.callers.is_empty() && !self.core.is_leading();
         if let Some(done) = self.handed_over.take_if(is_done) {

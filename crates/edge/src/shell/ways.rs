@@ -85,7 +85,6 @@ impl Ways {
 
     /// The last poller's news of its sockets may be lost, since the new one tells how each is now.
     pub fn move_to(&mut self, poller: &Poller) {
-        self.bells().into_iter().for_each(|bell| poller.adopt(bell));
         self.links.move_to(poller.sockets_of(Owner::Links, self.loop_id));
         if let Some(front) = &mut self.front {
             front.move_to(poller.sockets_of(Owner::Front, self.loop_id));
@@ -99,16 +98,30 @@ impl Ways {
             self.links_want.is_astir = true;
         } else if let Some(front) = &mut self.front {
             front.note(ready);
+            // It may have been read in this turn already, and then needs another.
+            self.front_wants.bell.ring();
+        }
+    }
+
+    /// `now` is from before it reads anything.
+    pub fn read_links(&mut self, now: Instant, mailroom: &mut Mailroom) {
+        if self.links_want.begins_turn(now) {
+            self.links.receive(now, &mut self.incoming);
+            self.incoming.drain(..).for_each(|message| mailroom.sort(message));
+        }
+        self.pass_on_outcomes(now);
+    }
+
+    fn pass_on_outcomes(&mut self, now: Instant) {
+        let Some(front) = &mut self.front else { return };
+        for (ticket, outcome) in self.links.take_outcomes() {
+            front.answer(now, ticket, outcome);
             self.front_wants.is_astir = true;
         }
     }
 
     /// `now` is from before it reads anything.
-    pub fn take_in(&mut self, now: Instant, lane: Lane, mailroom: &mut Mailroom) {
-        if self.links_want.begins_turn(now) {
-            self.links.receive(now, &mut self.incoming);
-            self.incoming.drain(..).for_each(|message| mailroom.sort(message));
-        }
+    pub fn read_front(&mut self, now: Instant, lane: Lane, mailroom: &mut Mailroom) {
         let begins_turn = self.front_wants.begins_turn(now);
         let Some(front) = &mut self.front else { return };
         if begins_turn {
@@ -133,10 +146,7 @@ impl Ways {
                 FrontCall::Abandon(ticket) => mailroom.abandon(door(ticket)),
             }
         }
-        for (ticket, outcome) in self.links.take_outcomes() {
-            front.answer(now, ticket, outcome);
-            self.front_wants.is_astir = true;
-        }
+        self.pass_on_outcomes(now);
     }
 
     /// Any loop may have queued something on them, which rings their bell.

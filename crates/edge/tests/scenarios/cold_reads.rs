@@ -150,3 +150,17 @@ fn a_crowd_at_a_new_leader_whose_packs_are_not_open_takes_few_workers() {
         assert_eq!(answer(&mut fleet, call), [[3.into()]]);
     }
 }
+
+#[test]
+fn a_call_s_reads_can_start_before_its_burst_ends() {
+    let (mut fleet, leader) = cold();
+    let sql = GroupCall::Sql { db: DB, request: request(&format!("{LENGTH}700")), witness: None };
+    let call = fleet.queue(A, sql);
+    let core = fleet.core(leader);
+    assert_eq!(core.take_reads().count(), 0);
+    core.begin_new_calls();
+    let reads = Vec::from_iter(core.take_reads());
+    assert!(!reads.is_empty() && core.take_reads().count() == 0);
+    reads.into_iter().for_each(|read| core.finish_read(read.run()));
+    assert_eq!(answer(&mut fleet, call), [[Value::Integer(400)]]);
+}
