@@ -9,6 +9,7 @@
 use crate::buffer::Room;
 use crate::cache_share::CacheShare;
 use crate::checkpoint::{self, Checkpointer, Rounds};
+use crate::chores::UPKEEP_EVERY;
 use crate::env::{CallId, Env, Finished, JobKind, Output, PACE, ShipmentId};
 use crate::group::Group;
 use crate::handover::Handovers;
@@ -35,8 +36,6 @@ use tidewater_model::updates::Since;
 use tidewater_model::{DbId, GroupId, NodeId, Timestamp};
 use tidewater_replication::{Deal, Disk, Event, FIRST_LOOP, Now, Post, Raft, Unfit};
 
-/// How often timeouts are checked and background work is started.
-const UPKEEP_EVERY: Duration = Duration::from_millis(100);
 const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// A SQLite connection that goes unused from one sweep to the next is closed.
 const SWEEP_EVERY: Duration = Duration::from_secs(120);

@@ -4,6 +4,7 @@
 //! [handover](crate::handover), the leader names many more. They are as of one revision, and a view takes
 //! only those that nothing has changed since, so stale ones are merely useless.
 
+use crate::chores::next_turn;
 use crate::core::Core;
 use crate::env::{Env, JobKind};
 use crate::group::Group;
@@ -70,7 +71,7 @@ impl Core {
         let share = pages / (env.config.loops * groups.len().div_ceil(3).max(1)) as u64;
         let now = env.now.steady;
         for group in groups.values_mut().filter(|it| now >= it.inheritance.next_refresh) {
-            group.inheritance.next_refresh = now + REFRESH_EVERY;
+            group.inheritance.next_refresh = next_turn(group.replica.id, now, REFRESH_EVERY);
             group.refresh_inheritance(env, share);
         }
     }

@@ -18,6 +18,7 @@ mod callers;
 mod census;
 mod checked;
 mod checkpoint;
+mod chores;
 mod clock;
 mod config;
 mod copy;

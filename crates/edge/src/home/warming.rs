@@ -4,6 +4,7 @@
 //! thirds of every cache.
 
 use super::Home;
+use crate::chores::next_turn;
 use crate::pages::{Hint, View};
 use crate::peer::{Body, PeerMessage};
 use rand::Rng;
@@ -31,7 +32,7 @@ impl Home<'_> {
         let warming = &mut self.leader.warming;
         warming.wanted.append(&mut warming.put_off);
         if self.env.now.steady >= warming.next_hints {
-            warming.next_hints = self.env.now.steady + HINT_EVERY;
+            warming.next_hints = next_turn(self.replica.id, self.env.now.steady, HINT_EVERY);
             self.send_hints();
         }
         self.fetch_hinted();
