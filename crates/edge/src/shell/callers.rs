@@ -29,7 +29,8 @@ pub enum Caller {
 }
 
 pub struct Callers {
-    waiting: Slab<(CallId, Caller)>,
+    /// Each with the time at which the core took its call.
+    waiting: Slab<(CallId, Caller, Duration)>,
     taken: u64,
     /// The front doors' calls whose clients have gone. Those of other loops are forgotten at the next review.
     abandoned: FxHashSet<Door>,
@@ -51,7 +52,7 @@ impl Callers {
     }
 
     /// Names the caller's call, and says when its lease ends.
-    pub fn add(&mut self, caller: Caller) -> (CallId, Duration) {
+    pub fn add(&mut self, caller: Caller, now: Duration) -> (CallId, Duration) {
         let lease_ends = match &caller {
             Caller::Front(_, seen) => Some(*seen + LEASE),
             Caller::Net(responder) => responder.lease_ends(),
@@ -61,7 +62,7 @@ impl Callers {
         assert!(slot.key() < 1 << SLOT_BITS, "the core bounds its calls");
         self.taken += 1;
         let id = CallId(self.taken << SLOT_BITS | slot.key() as u64);
-        slot.insert((id, caller));
+        slot.insert((id, caller, now));
         (id, lease_ends)
     }
 
@@ -79,7 +80,7 @@ impl Callers {
     /// stands still renews nothing.
     pub fn review(&mut self, core: &mut Core, looks: &[Instant]) {
         let mut abandoned = FxHashSet::default();
-        for (_, (id, caller)) in &self.waiting {
+        for (_, (id, caller, _)) in &self.waiting {
             match caller {
                 Caller::Front(door, _) if self.abandoned.contains(door) => {
                     abandoned.insert(*door);
@@ -98,10 +99,14 @@ impl Callers {
         self.abandoned = abandoned;
     }
 
+    /// When the core took a call that is still waiting.
+    pub fn came_at(&self, id: CallId) -> Duration {
+        self.waiting.get(slot_of(id)).expect("a call has one reply").2
+    }
+
     /// Sends the reply, or gives it back if it is for a front door.
     pub fn reply(&mut self, core: &mut Core, id: CallId, reply: Reply) -> Option<(Door, Reply)> {
-        let slot = (id.0 % (1 << SLOT_BITS)) as usize;
-        let waiting = self.waiting.try_remove(slot).filter(|(waiting, _)| *waiting == id);
+        let waiting = self.waiting.try_remove(slot_of(id)).filter(|(waiting, ..)| *waiting == id);
         match waiting.expect("a call has one reply").1 {
             Caller::Front(door, _) => {
                 if !self.abandoned.is_empty() && self.abandoned.remove(&door) {
@@ -118,6 +123,10 @@ impl Callers {
             }
         }
     }
+}
+
+fn slot_of(id: CallId) -> usize {
+    (id.0 % (1 << SLOT_BITS)) as usize
 }
 
 /// A large reply is encoded on a worker.

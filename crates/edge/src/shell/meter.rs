@@ -1,15 +1,17 @@
 //! Measures how long a serving thread keeps its work waiting.
 //!
-//! Whatever arrives during a turn waits for the next, and a request needs several: for its call, its pages,
-//! its round and its sync. So the length of a turn is the delay that counts. Busy time says little, since a
-//! thread with short turns is nearly always busy, and serves twice as much with longer ones.
+//! Slow answers show that clients suffer, and long turns that the thread is a cause: whatever arrives during a
+//! turn waits for the next. Busy time says little, since a thread with short turns is nearly always busy, and
+//! serves twice as much with longer ones.
 
 use rustix::time::{ClockId, clock_gettime};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 const WINDOW: Duration = Duration::from_millis(25);
-/// Once most of its time is in turns this long, the slowest requests near 10 ms. See journal/several-loops.md.
+/// An answer that takes longer is slow. With its time in the sockets, its client has waited about 10 ms.
+const SLOW_ANSWER: Duration = Duration::from_millis(9);
+/// Turns that are shorter add too little to an answer for another thread to help.
 const LONG_TURN: Duration = Duration::from_micros(700);
 /// Turns of this length mean that calls are piling up in the sockets.
 const JAMMED_TURN: Duration = Duration::from_millis(3);
@@ -24,6 +26,18 @@ pub struct Reading {
     /// The part of that in turns that were far longer, or had such calls.
     pub jammed_time: Duration,
     pub calls: u64,
+    pub slow_answers: u64,
+}
+
+impl std::ops::AddAssign for Reading {
+    fn add_assign(&mut self, other: Self) {
+        self.span += other.span;
+        self.cpu_time += other.cpu_time;
+        self.late_time += other.late_time;
+        self.jammed_time += other.jammed_time;
+        self.calls += other.calls;
+        self.slow_answers += other.slow_answers;
+    }
 }
 
 /// It must stay on its thread.
@@ -35,6 +49,10 @@ pub struct Meter {
 }
 
 impl Meter {
+    pub fn note_answer(&mut self, took: Duration) {
+        self.reading.slow_answers += u64::from(took > SLOW_ANSWER);
+    }
+
     /// Gives a reading if a window has ended. `has_queue` is whether the turn has left calls to the next.
     pub fn note_turn(
         &mut self,

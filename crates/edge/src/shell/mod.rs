@@ -209,6 +209,7 @@ fn serve(
             jobs: jobs.clone(),
             shipping: Default::default(),
             facts: facts.clone(),
+            meter: Default::default(),
             writing: None,
             started,
             lane,

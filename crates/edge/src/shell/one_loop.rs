@@ -10,6 +10,7 @@ use super::ways::Ways;
 use super::{lakes, sending};
 use crate::{Core, Output};
 use std::time::{Duration, Instant};
+use tidewater_model::home::GroupReply;
 use tidewater_reactor::{Bell, Poller};
 use tidewater_replication::LoopId;
 use tokio::sync::oneshot;
@@ -159,7 +160,7 @@ impl Loop {
         for request in self.requests.drain(..) {
             match request {
                 Request::Call(caller, from, (group, call)) => {
-                    let (id, lease_ends) = self.callers.add(caller);
+                    let (id, lease_ends) = self.callers.add(caller, self.core.env.now.steady);
                     self.core.start_lease(id, lease_ends);
                     self.core.queue_call(id, from, group, call);
                 }
@@ -188,6 +189,10 @@ impl Loop {
         for output in self.core.take_outputs() {
             match output {
                 Output::Reply(id, reply) => {
+                    // Other calls, such as a listener's, may wait on purpose.
+                    if matches!(reply, Ok(GroupReply::Sql(_))) {
+                        outside.meter.note_answer(self.core.env.since(self.callers.came_at(id)));
+                    }
                     if let Some((door, reply)) = self.callers.reply(&mut self.core, id, reply) {
                         outside.mailroom.reply(door, reply);
                     }

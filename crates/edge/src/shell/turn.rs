@@ -48,6 +48,7 @@ pub struct Outside {
     pub jobs: Jobs,
     pub shipping: Shipping,
     pub facts: Facts,
+    pub meter: Meter,
     /// The log's next frame, until its thread is told of it.
     pub writing: Option<Writing>,
 }
@@ -68,7 +69,6 @@ pub struct Server {
     loops: Vec<Loop>,
     outside: Outside,
     effort: Effort,
-    meter: Meter,
     /// It is empty between uses.
     news: Vec<Ready>,
 }
@@ -86,9 +86,8 @@ impl Server {
         let (place, runtime) = (outside.lane.0.into(), tokio::runtime::Handle::current());
         let run = move || {
             let _entered = runtime.enter();
-            let (loops, effort, meter) = (Vec::new(), Effort::default(), Meter::default());
-            let this =
-                Self { place, crew, arrivals, loops, outside, effort, meter, news: Vec::new() };
+            let (loops, effort, news) = Default::default();
+            let this = Self { place, crew, arrivals, loops, outside, effort, news };
             // A panic has broken an invariant, which stops the node before it spreads.
             let run = || tidewater_engine::with_full_depth(|| this.run());
             catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| std::process::abort());
@@ -240,7 +239,8 @@ impl Server {
         {
             first.core.note_busy();
         }
-        if let Some(reading) = self.meter.note_turn(turn.clone(), calls, self.has_queue()) {
+        let has_queue = self.has_queue();
+        if let Some(reading) = self.outside.meter.note_turn(turn.clone(), calls, has_queue) {
             self.crew.note(self.place, reading, turn.end - self.outside.started);
         }
     }
