@@ -12,6 +12,7 @@ from node_process import NodeProcess
 from world import NO_REPLY, STEADY, Client, Database, is_ok, micros, poll
 
 FILES = 5  # on one host
+FAILED_PULL = "Sync(PullFrame("  # how libSQL begins the error of a download
 
 
 @dataclass
@@ -74,6 +75,9 @@ class Host:
         op = ["put", "marks", wid % 3, {"w": wid, "secret": file.db.secret}]
         world.note("intent", wid=wid, db=file.db.id, version=file.version, ops=[op], doomed=False)
         line = self.sync(file, 12, model.statement(world.plans[1], op), wid)
+        # The sync's own line has its error, which says nothing of the write that came before it.
+        if FAILED_PULL in line.get("message", ""):
+            line |= {"code": "OUTCOME_UNKNOWN"}
         world.note("write", line | {"op": "write", "tables": None})
 
     def turn(self) -> None:
@@ -92,11 +96,27 @@ class Host:
 
 
 def outcome(answer: Json) -> Json:
-    """libSQL gives an edge's error as text, with its JSON inside."""
+    """libSQL gives an edge's error as text, with its JSON inside.
+
+    A passing failure of `GET /info` replaces its `current_generation`, and libSQL quotes it.
+    """
     if "message" not in answer:
         return {"status": 200}
-    code = re.search(r'code\\*": ?\\*"([A-Z_]+)', answer["message"])
+    code = re.search(r'(?:code\\*": ?|invalid type: string )\\*"([A-Z_]+)', answer["message"])
     return {"status": 400, "code": code[1]} if code else {"status": NO_REPLY}
+
+
+def can_reach(c: Client, file: File) -> bool:
+    """A database whose upgrade has failed rightly refuses later versions. This mends such a one."""
+    db = file.db
+    if users.read(c, db, file.version).get("code") != "CONFLICT":
+        return True
+    wid = next(it for it in c.world.ids if it % 6 == 3)  # See "fail" in `model.change`.
+    op = ["put", "marks", 0, {"w": wid, "secret": db.secret}]
+    c.world.note("intent", wid=wid, db=db.id, version=None, ops=[op], doomed=False)
+    line, _ = c.sql(db, "", [model.statement(c.world.plans[1], op)])
+    c.world.note("write", line, wid=wid, db=db.id, version=None)
+    return False
 
 
 def use(c: Client) -> None:
@@ -106,6 +126,7 @@ def use(c: Client) -> None:
     c.world.is_mended.wait(200)
     for file in host.files:
         if not file.db.is_gone and file.version in [None, *c.world.versions]:
+            poll(lambda: can_reach(c, file), 20, 0.5)
             # After a reseed, a file makes a request for each of up to 2,000 skipped generations.
             poll(lambda: is_ok(host.sync(file, 90)), 20, 0.5)
             c.world.note("caught-up", db=file.db.id, file=file.name, is_done=file.is_sound)
