@@ -30,6 +30,11 @@ def ledgers(t: Truth) -> None:
         t.same("P1 P2", rule, dict(enumerate(got)), dict(enumerate(right)), line)
 
 
+def surges(t: Truth) -> None:
+    for line in t.of("surge"):
+        t.check("P3", "each read of a surge gets its own answer", not line.get("wrong"), line)
+
+
 def entries(t: Truth, home: Json, calls: list[Json]) -> None:
     rows = home["rows"]
     sent = {w for it in calls for w, _ in it.get("entries", [])}
@@ -101,10 +106,11 @@ def failures(t: Truth) -> None:
                 it["t0"] < line["t1"] and line["t0"] < it["t1"] + AFTERMATH for it in faults
             )
             t.check("E2 M1", "the package fails a call only beside a fault", not has_failed, line)
-    for line in t.of("ledgers-stopped") + [it for it in t.of("read", "write") if "way" in it]:
+    calls = [it for it in t.of("read", "write", "permit") if "way" in it]
+    for line in t.of("ledgers-stopped", "surge") + calls:
         t.check("R1", "each call through the package ends", not line.get("hangs"), line)
     for line in t.of("client-crash") or t.of("ledgers-stopped"):
         t.check("R1", "no client's process crashes", line["op"] != "client-crash", line)
 
 
-JUDGES = [ledgers, failures]
+JUDGES = [ledgers, surges, failures]

@@ -45,6 +45,14 @@ class Ledgers:
         self.server.node.order("stop", {})
         c.world.note("ledgers-stopped", hangs=not wait([end], PATIENCE).done)
 
+    def surge(self, c: Client) -> None:
+        """Loads the ledgers that began in one region."""
+        some = self.all[c.random.randrange(len(REGIONS)) :: len(REGIONS)]
+        order = {"ledgers": [{"name": it.name, "token": it.token} for it in some], "seconds": 4}
+        line = {"t0": micros()}
+        counts = self.server.node.ask("surge", order, PATIENCE)
+        c.world.note("surge", line | (counts or {"hangs": True}))
+
     def move_ledger(self, c: Client) -> None:
         name = self.all[int(c.random.random() ** 3 * len(self.all))].name
         body = {"region": c.random.choice(REGIONS)}

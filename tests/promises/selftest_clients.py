@@ -126,6 +126,7 @@ def of_ledgers(t: Truth) -> Iterator[Falsification]:
         ("a call follows no", "ledger-call", is_read, shift(-SHIFT)),
     ]
     yield from ((rule, ledgers.ledgers, op, pick, change) for rule, op, pick, change in judged)
+    yield "each read of a surge", ledgers.surges, "surge", bool, put("wrong", 1)
     judged = [
         ("a call with another's", "ledger-call", doomed("FORBIDDEN"), lambda it: it.pop("code")),
         ("a call to a ledger gets", "ledger-call", is_plain, fail("CONFLICT")),

@@ -7,6 +7,7 @@ import { createInterface } from "node:readline";
 import * as libsql from "../../clients/node_modules/@libsql/client/lib-esm/http.js";
 import { asTable, call, say } from "./calls.js";
 import { useLedgers } from "./ledgers.js";
+import { surge } from "./surge.js";
 
 const RETRY_FOR_MS = 15_000;
 
@@ -41,6 +42,7 @@ const stop = new AbortController();
 const ORDERS = {
   run,
   ledgers: (order) => useLedgers(order, open, stop.signal),
+  surge: (order) => surge(order, open),
   stop: async () => stop.abort(),
 };
 

@@ -1,5 +1,7 @@
 // The calls that an app makes with a client of libSQL's interface, and how each one ended.
 
+import { setTimeout as sleep } from "node:timers/promises";
+
 /** Microseconds since 1970, by a clock that never steps. */
 export const micros = () => Math.round((performance.timeOrigin + performance.now()) * 1000);
 
@@ -14,12 +16,14 @@ const WAYS = {
     await client.executeMultiple(["BEGIN IMMEDIATE", ...statements, ending].join(";\n"));
     return [];
   },
-  transaction: async (client, statements, { mode, rolls_back }, outcome) => {
+  transaction: async (client, statements, { mode, rolls_back, wait_ms }, outcome) => {
     outcome.sent_no_commit = true;
     const transaction = await client.transaction(mode);
     try {
       const results = [];
       for (const statement of statements) results.push(await transaction.execute(statement));
+      if (wait_ms) await sleep(wait_ms);
+      outcome.committing = micros();
       outcome.sent_no_commit = Boolean(rolls_back);
       await (rolls_back ? transaction.rollback() : transaction.commit());
       return results;
