@@ -23,6 +23,8 @@ bug, named after its symptom.
 - [Data larger than memory](cold-pages.md)
 - [Waiting for a page without a thread](waiting-for-pages.md), which [one read for a miss](one-read-for-a-miss.md) replaced
 - [What SQL and its pages cost a request](request-pages.md)
+- [Where a request's time goes, and fewer waits for a write](cheaper-requests.md)
+- [Slow requests, and the waits on a write's path](slow-turns.md)
 - [The buffer](buffer.md)
 - [Streams of changes](listeners.md)
 - [One range of LSNs for each name](reused-names.md)
@@ -179,7 +181,7 @@ bug, named after its symptom.
 - [A quicker CI](ci.md)
 - [The simulation](simulation.md)
 - [The fault run](fault-run.md)
-- [Checking the promises against what clients saw](checking-the-promises.md)
+- [Checking the promises against what clients saw](checking-the-promises.md), and [the last check before 0.5.0](last-check.md)
 - [Each promise's judge](judges.md)
 - [Random queries against SQLite](random-queries.md)
 - [Reading the newest code against the promises](independent-review.md)

@@ -2,6 +2,22 @@
 
 All ran on virtual AMD EPYCs with 32 cores that did nothing else, with `--seed 7`. No answer was wrong.
 
+## The real app
+
+These runs of 90 s came in this order, on one machine. `8adad7b1` has the release's code, and both builds were plain.
+
+| Build | Writes a second | For each core-second | The edges' cores | Write median and p99, ms | Read median and p99, ms | The two releases, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `8adad7b1` | 3,200 | 641 | 4.8 | 2.4, 16.6 | 1.1, 14.8 | 1,145 and 894 |
+| The same cluster next | 3,800 | 657 | 5.5 | 3.2, 20.6 | 1.7, 17.8 | 1,244 and 1,115 |
+| `8adad7b1` | 2,700 | 843 | 3.1 | 1.9, 7.5 | 0.8, 6.0 | 618 and 541 |
+| `e0ff12a4`, before [the turn's new order](slow-turns.md) and [the fewer waits](cheaper-requests.md) | 2,700 | 788 | 3.3 | 1.9, 11.1 | 0.8, 7.1 | 583 and 383 |
+| PostgreSQL 18.6 | 1,800 | 381 | | 2.5, 11.8 | 0.4, 2.2 | 173 and 62 |
+| `8adad7b1` | 2,700 | 692 | 3.7 | 2.3, 20.0 | 1.1, 17.4 | 1,010 and 651 |
+
+**One build's two runs at one rate differ by more than the builds do,** so these show no gain from the last changes. We did not find why the last run was worse. Its releases took longer, and its edges
+took further threads for a time. The host may have been busier, or the new rule for threads may come too late during a release. These are not the three alternating runs of each that a comparison needs.
+
 ## The real app, before the last changes
 
 These are of `0e8616ea`. Neither build's highest rate within 10 ms was searched for.

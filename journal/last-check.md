@@ -5,8 +5,9 @@ A model that had written none of the system listed the promises of the brief and
 fail under load, and judges the record. No run showed a lost write or a wrong row. Two faults of libSQL's replicas were
 found, and one late erasure is unexplained.
 
-The lock, the surges and the mends below are changes to the check in `6a2b2a03`, `daa4445d` and `a4f107af`. They came too late for
-`8adad7b1`, whose own copy of the check lacks them. The last two runs used them whole, and earlier ones as far as they had been written.
+The lock, the surges and the mends below are changes to the check in `bdf460cd`, `e078809c` and `eb391acf`. The last two runs used them whole, and earlier ones as far as they had been written.
+A second reader then found that two mends excused too much, and both were narrowed after the last runs. A record is now left unplaced only if its gap was refused with `PAST_RETENTION`.
+A database is mended for a replica only if it has the row that makes upgrades fail. That reader also noted that the fault run of an update doesn't require its phones to pull after finalizing, which is still so.
 
 ## The promises, and the rules that cover them
 

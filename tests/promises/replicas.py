@@ -111,6 +111,10 @@ def can_reach(c: Client, file: File) -> bool:
     db = file.db
     if users.read(c, db, file.version).get("code") != "CONFLICT":
         return True
+    columns, *rows = users.read(c, db, None)["tables"].get("marks", [[]])
+    marks = [dict(zip(columns, row, strict=True)) for row in rows]
+    if not any(it["id"] == 0 and it["w"] % 6 == 0 for it in marks):
+        return True  # No upgrade should have failed here, so the replica must catch up.
     wid = next(it for it in c.world.ids if it % 6 == 3)  # See "fail" in `model.change`.
     op = ["put", "marks", 0, {"w": wid, "secret": db.secret}]
     c.world.note("intent", wid=wid, db=db.id, version=None, ops=[op], doomed=False)
