@@ -5,7 +5,7 @@
 //!
 //! 1. If the last line of [`VERSIONS`] has come out, add a line.
 //! 2. Wrap the new part in [`Since`]: `#[serde(default, skip_serializing_if = "Option::is_none")] field:
-//!    Option<Since<4, T>>`, or `Variant(Since<4, T>)`. The golden bytes fail if you forget.
+//!    Option<Since<5, T>>`, or `Variant(Since<5, T>)`. The golden bytes fail if you forget.
 //! 3. Make it with the version of whatever holds it: a group's `State`, `Head`, a `Migration`, or else
 //!    `Control::cluster_version`.
 //!
@@ -27,6 +27,8 @@ pub const VERSIONS: &[(ClusterVersion, &str)] = &[
     (ClusterVersion(3), "0.4.1"),
     // Sync at the home, declared types for analysts, and LSNs that are never reused under a name.
     (ClusterVersion(4), "0.5.0"),
+    // The facts that 0.5.1's fixes record, and their rules for new releases.
+    (ClusterVersion(5), "0.5.1"),
 ];
 
 /// The oldest cluster version that this build serves. A cluster that is older must stop all its nodes, and has
