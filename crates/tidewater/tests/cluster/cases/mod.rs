@@ -29,6 +29,7 @@ mod erasure;
 mod homes;
 mod limits;
 mod load;
+mod members;
 mod overload;
 mod past;
 mod recovery;
@@ -41,6 +42,7 @@ mod statements;
 mod store;
 mod streams;
 mod sync;
+mod types;
 
 /// Runs a case in the folder that `module` is named after. A case that is skipped doesn't hold.
 fn holds(module: &str, name: &str) {

@@ -1,0 +1,3 @@
+//! The cases in `tests/cases/members`.
+
+cases! {}

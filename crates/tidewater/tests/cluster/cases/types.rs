@@ -1,0 +1,3 @@
+//! The cases in `tests/cases/types`.
+
+cases! {}
