@@ -263,7 +263,7 @@ impl Group {
         self.inquiry.upkeep(env, self.replica.id);
         self.tend_copies(env);
         self.audit_successors(env);
-        self.repairs.ask(env, &self.replica);
+        self.tend_repairs(env);
         self.report_room_left(env);
         if let Some(mut home) = self.home(env) {
             home.upkeep();

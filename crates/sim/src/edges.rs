@@ -68,6 +68,8 @@ impl World {
         config.region = self.region_name(node);
         config.loops = self.rng.random_range(1..=MOST_LOOPS);
         let _span = tracing::info_span!("edge", %node).entered();
+        // A start that can read nothing loses the whole disk, which may happen only to the victim.
+        self.edge(node).disk.fail_reads(false);
         match Core::open(config, Arc::new(self.edge(node).disk.clone()), self.edge_time(node)) {
             Ok(cores) => {
                 let (deal, count) = (cores[FIRST_LOOP].deal(), cores.len());

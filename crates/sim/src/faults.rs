@@ -296,6 +296,7 @@ impl World {
                 self.cut_power(node);
             }
             self.edge(node).disk.mend();
+            self.edge(node).disk.fail_reads(false);
             self.hang_disk(node, false);
             [SlowDisk, FullDisk, LostPackets]
                 .into_iter()

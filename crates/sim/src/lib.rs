@@ -18,6 +18,7 @@ mod deposed;
 mod edges;
 mod endings;
 mod erasures;
+mod failing_reads;
 mod faults;
 mod floods;
 mod floors;
@@ -54,6 +55,8 @@ pub const FIRST_ROLLOUT_SEED: u64 = 1_000_000_000;
 pub const FIRST_RESIDENCY_SEED: u64 = 2_000_000_000;
 /// And those from this one on, the story of an overload.
 pub const FIRST_FLOOD_SEED: u64 = 3_000_000_000;
+/// And those from this one on, the story of read errors that pass.
+pub const FIRST_FAILING_READS_SEED: u64 = 4_000_000_000;
 
 pub struct Outcome {
     pub coverage: Coverage,
@@ -87,6 +90,7 @@ fn play(seed: u64) -> (Duration, u64) {
     let flag = finished.clone();
     sim.spawn(async move |sim| {
         match seed {
+            FIRST_FAILING_READS_SEED.. => failing_reads::run(&sim).await,
             FIRST_FLOOD_SEED.. => floods::run(&sim).await,
             FIRST_RESIDENCY_SEED.. => residency::run(&sim).await,
             FIRST_ROLLOUT_SEED.. => rollouts::run(&sim).await,

@@ -1,7 +1,8 @@
 //! A quick set of seeds, and for each promise the planted bugs that the simulation catches.
 
 use tidewater_sim::{
-    Coverage, FIRST_FLOOD_SEED, FIRST_RESIDENCY_SEED, FIRST_ROLLOUT_SEED, replay_command, run,
+    Coverage, FIRST_FAILING_READS_SEED, FIRST_FLOOD_SEED, FIRST_RESIDENCY_SEED, FIRST_ROLLOUT_SEED,
+    replay_command, run,
 };
 
 const QUICK_SEEDS: u64 = 200;
@@ -54,6 +55,14 @@ fn the_promises_hold_under_an_overload() {
 }
 
 #[test]
+fn the_promises_hold_through_read_errors_that_pass() {
+    let reached = run_all(FIRST_FAILING_READS_SEED..FIRST_FAILING_READS_SEED + 40);
+    for path in ["fault: failing reads", "counter: unread_blocks_kept"] {
+        assert!(reached.contains_key(path), "no seed reached \"{path}\"");
+    }
+}
+
+#[test]
 fn the_promises_hold_under_faults() {
     let (mut reached, mut further) = (run_all(0..QUICK_SEEDS), QUICK_SEEDS..3 * QUICK_SEEDS);
     // Seeds that stopped reaching these would pass, and show nothing. Any change to a protocol deals
@@ -66,6 +75,7 @@ fn the_promises_hold_under_faults() {
         "counter: full_turns",
         "counter: large_upgrades put off",
         "counter: raft_steps behind_the_floor",
+        "counter: raft_steps carry_entries",
         "counter: raft_steps dispute",
         "counter: raft_steps hung_disk",
         "counter: raft_steps parted",
@@ -158,6 +168,12 @@ mod planted {
     fn no_open_transaction_is_shed() {
         let first = super::FIRST_FLOOD_SEED;
         is_caught_among(first..first + 100, "shed-a-transaction", &["overload"]);
+    }
+
+    #[test]
+    fn no_failed_read_is_stored() {
+        let first = super::FIRST_FAILING_READS_SEED;
+        is_caught_among(first..first + 300, "store-a-failed-read", &["recovery"]);
     }
 
     #[test]

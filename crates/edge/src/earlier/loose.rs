@@ -71,7 +71,10 @@ pub fn pack_some(
         && let Some((next, ..)) = blocks_from(packs, file).find(|it| is_loose(&it.2))
     {
         file = next;
-        let opened = damage::unless_lost(disk.open(&path(&packs.folder, file)))?;
+        let opened = match disk.open(&path(&packs.folder, file)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            opened => Some(opened?),
+        };
         let blocks = blocks_of(packs, file);
         let fitting = 1 + (bytes - copied) as usize / (BLOCK_PAGES as usize * SLOT_BYTES);
         for &(block, head) in &blocks[blocks.len().saturating_sub(fitting)..] {
@@ -84,12 +87,13 @@ pub fn pack_some(
 }
 
 /// What is lost or outdated comes out as zeros, which fail their checksums until a peer lends the pages.
+/// A failed read is an error, since the file may be sound and is about to be deleted.
 fn image(file: Option<&dyn File>, block: u32, head: &Head) -> io::Result<Vec<u8>> {
     let mut slots = vec![0; head.image_bytes() as usize];
     if let Some(file) = file
         && !is_outdated(file, head.image)?
     {
-        damage::read_around(file, &mut slots, offset(block))?;
+        file.read_at(&mut slots, offset(block))?;
     }
     Ok(slots)
 }
@@ -98,7 +102,7 @@ fn image(file: Option<&dyn File>, block: u32, head: &Head) -> io::Result<Vec<u8>
 /// page's own checksum still stands.
 fn is_outdated(file: &dyn File, image: Place) -> io::Result<bool> {
     let mut header = [0; HEADER_BYTES];
-    damage::read_around(file, &mut header, 0)?;
+    file.read_at(&mut header, 0)?;
     let sound = envelope::open(&header).filter(|body| body.starts_with(&MAGIC));
     let revision = sound.and_then(|body| body.last_chunk().copied()).map(u64::from_le_bytes);
     Ok(revision.is_some_and(|revision| revision < image.offset.into()))

@@ -47,9 +47,15 @@ fn convert(disk: &dyn Disk, group: GroupId, config: &Config) -> io::Result<()> {
 
 fn explained(group: GroupId, failure: Failure) -> io::Error {
     let (Failure::Write(error) | Failure::Sync(error)) = failure;
+    let advice = match damage::is_damage(&error) {
+        true => {
+            ". If the disk keeps failing, start this edge on an empty folder, and its peers send copies"
+        }
+        false => "",
+    };
     let message = format!(
         "can't convert the files of group {group}: {error}. Nothing is lost, and the next \
-             start goes on from here"
+             start goes on from here{advice}"
     );
     io::Error::new(error.kind(), message)
 }

@@ -94,6 +94,8 @@ impl Home<'_> {
     pub(super) fn status(&self) -> GroupStatus {
         let (state, apps) = (&self.replica.state, &self.replica.state.versions.apps);
         let raft = self.env.raft.status(self.replica.id).expect("a leader has its group");
+        let peers = Vec::from_iter(raft.healthy.iter().copied().filter(|it| *it != self.env.me()));
+        let unmended = self.repairs.unmended(self.env.now.steady, &peers);
         GroupStatus {
             term: raft.term,
             turn: Turn(self.leader.term, self.env.now.steady),
@@ -116,9 +118,7 @@ impl Home<'_> {
             is_checked: self.leader.rifts.is_checked(),
             awaits_witness: self.leader.awaits_witness(self.env, self.replica),
             rests_on_copies: self.env.raft.rests_on_copies(self.replica.id),
-            unmended: (self.repairs.unmended(self.env.now.steady))
-                .map(|db| self.replica.name_of(db).into())
-                .collect(),
+            unmended: unmended.map(|db| self.replica.name_of(db).into()).collect(),
             unrebuilt: state.stubs.values().take(LISTED_STUBS).map(|it| it.name.clone()).collect(),
             stalled_on: self.leader.moves.stalled_on(),
             apps: apps.iter().map(|(id, app)| self.app_status(*id, app.newest())).collect(),

@@ -1,7 +1,7 @@
 //! Blocks as a copy carries them: without their zeros, and without the pages that the receiver has.
 
 use super::image::{self, Sizes};
-use super::{Head, Packs, SLOT_BYTES, Slots, Writer, bit, pages_of};
+use super::{Edits, Head, Packs, SLOT_BYTES, Slots, Writer, bit, pages_of};
 use crate::pages::FileId;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -87,19 +87,21 @@ impl Writer<'_> {
         let (BlockId { file, number, revision, .. }, numbers) = (block.id, block.id.numbers());
         let mut carried = vec![0; block.carried.count_ones() as usize * SLOT_BYTES];
         image::unpack(block.sizes, 0, &block.image, &mut carried);
-        let mut slots = match numbers.clone().all(|number| block.carried & bit(number) != 0) {
-            true => Slots::new(file.db, numbers.clone()),
-            false => {
-                self.source.read(file, &self.head(file, number), numbers.clone(), !block.carried)?
-            }
-        };
+        let is_whole = numbers.clone().all(|number| block.carried & bit(number) != 0);
+        let held = if is_whole { Head::default() } else { self.head(file, number) };
+        let mut read = self.read(file, &held, numbers.clone(), !block.carried)?;
         let numbers = numbers.filter(|number| block.carried & bit(*number) != 0);
         numbers
             .zip(carried.chunks(SLOT_BYTES))
-            .for_each(|(number, it)| slots.raw_mut(number).copy_from_slice(it));
-        let is_sound = slots.damaged().next().is_none();
+            .for_each(|(number, it)| read.slots.raw_mut(number).copy_from_slice(it));
+        let is_sound = read.slots.damaged().next().is_none();
+        // A link can't say that a page is damaged. Without one, the sender still has those that are held.
+        if read.would_lose_pages() && read.slots.damaged().all(|it| block.carried & bit(it) == 0) {
+            let edits = Edits::of_pages(file, revision, &read.slots, block.carried);
+            return self.link_over(&edits, held, false).map(|()| false);
+        }
         let add = if block.is_common { Self::add_common_image } else { Self::add_image };
-        add(self, file, number, revision, &slots.into_bytes());
+        add(self, file, number, revision, &read.slots.into_bytes());
         Ok(is_sound)
     }
 }

@@ -1,9 +1,9 @@
 //! A file's changes, sorted into its blocks.
 
-use super::{BLOCK_PAGES, bit};
+use super::{BLOCK_PAGES, Head, Slots, bit};
 use crate::pages::{Extent, FileId, PageChange};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 use tidewater_engine::Patch;
 
 /// What one change does to one page.
@@ -41,6 +41,8 @@ pub fn decode(mut bytes: &[u8]) -> impl Iterator<Item = (u64, Edit<'_>)> {
     })
 }
 
+pub const ALL_PAGES: Range<u32> = 0..u32::MAX;
+
 /// What some changes do to one block.
 pub struct Edits {
     pub file: FileId,
@@ -59,10 +61,30 @@ impl Edits {
         Self { file, block, pages, revision: 0, edited: 0, bytes: Vec::new() }
     }
 
-    /// Sorts the changes that follow `start`. Blocks that they shorten are included.
+    /// Edits that give a block those pages of a mask which are sound in `slots`. `slots` has all of the
+    /// block, which is at `revision` afterwards.
+    pub(super) fn of_pages(file: FileId, revision: u64, slots: &Slots, mask: u64) -> Self {
+        let numbers = slots.numbers();
+        let mut edits = Self::none(file, numbers.start / BLOCK_PAGES, numbers.len() as u8);
+        for number in numbers.filter(|number| mask & bit(*number) != 0) {
+            if let Some((revision, page)) = slots.get(number) {
+                edits.push(revision, Edit::Whole { number, page });
+            }
+        }
+        Self { revision, ..edits }
+    }
+
+    /// A block's head once it has these edits, but for the link that holds them.
+    pub(super) fn applied_to(&self, head: Head) -> Head {
+        let (revision, edited) = (head.revision.max(self.revision), head.edited | self.edited);
+        Head { revision, pages: self.pages, edited, ..head }
+    }
+
+    /// Sorts what the changes that follow `start` do to these pages. Blocks that they shorten are included.
     pub fn sort<'a>(
         file: FileId,
         start: Extent,
+        numbers: Range<u32>,
         changes: impl Iterator<Item = &'a PageChange> + Clone,
     ) -> impl ExactSizeIterator<Item = Self> {
         let counts = changes.clone().map(PageChange::page_count);
@@ -81,7 +103,7 @@ impl Edits {
             let mut add = |edit: Edit<'_>| {
                 let block = edit.number() / BLOCK_PAGES;
                 // A page that is dropped can come back only from zeros.
-                if edit.number() < count {
+                if edit.number() < count && numbers.contains(&edit.number()) {
                     blocks.entry(block).or_insert_with(|| none(block)).push(revision, edit);
                 }
             };

@@ -1,7 +1,7 @@
 //! Takes one checkpoint's changes into the packs, and then cleans them, a step at a time.
 
 use super::cleaning::{Allowance, PacksToEmpty};
-use super::{Edit, Edits, Head, Packs, Writer, pages_of};
+use super::{ALL_PAGES, Edit, Edits, Head, Packs, Writer, pages_of};
 use crate::files::Failure;
 use crate::pages::{Backlogs, Extent, FileId};
 use std::collections::{BTreeSet, VecDeque};
@@ -9,7 +9,7 @@ use std::{io, sync::Arc};
 use tidewater_replication::Disk;
 
 /// A longer chain is merged, since each link costs a cold page a read.
-const LINKS: u8 = 3;
+pub(super) const LINKS: u8 = 3;
 /// A chain is folded into its image once it would weigh more than this fraction of it.
 const CHAIN_SHARE: usize = 3;
 /// A lighter chain is not worth a new image, however small.
@@ -131,7 +131,7 @@ impl Flush {
                 }
             }
             let lot = rest.take((end.revision - start.revision) as usize);
-            self.pending.extend(Edits::sort(backlog.file, start, lot));
+            self.pending.extend(Edits::sort(backlog.file, start, ALL_PAGES, lot));
             self.next_backlog =
                 if end == backlog.extent() { (born + 1, None) } else { (born, Some(end)) };
             if self.next_backlog.1.is_some() || (bytes >= wanted_bytes && !self.pending.is_empty())
@@ -194,8 +194,11 @@ impl Flush {
             let is_heavy = head.chain_bytes as usize + edits.bytes.len()
                 > LIGHT_CHAIN_BYTES.max(head.image_bytes() as usize / CHAIN_SHARE);
             let is_due = self.to_fold.remove(&(edits.file, edits.block)) || is_heavy;
-            if moves_image && head.is_common && !is_due {
-                let bytes = writer.source.stored(&head, 0..head.image_pages.into())?;
+            if moves_image
+                && head.is_common
+                && !is_due
+                && let Some(bytes) = writer.source.sound_common_image(edits.block, &head)?
+            {
                 (head, moves_image) =
                     (writer.share_image(edits.file, edits.block, head, bytes), false);
             }
@@ -223,7 +226,7 @@ impl PacksToEmpty {
     }
 }
 
-/// Returns the pages that turned out damaged, which go on failing their checksums.
+/// Returns the pages that turned out damaged or unreadable, for a peer to lend.
 fn write_block(
     writer: &mut Writer<'_>,
     edits: &Edits,
@@ -232,8 +235,7 @@ fn write_block(
     moves_chain: bool,
 ) -> io::Result<Vec<u32>> {
     let &Edits { file, block, pages, .. } = edits;
-    let (revision, edited) = (head.revision.max(edits.revision), head.edited | edits.edited);
-    let linked = Head { revision, pages, edited, ..head };
+    let linked @ Head { revision, .. } = edits.applied_to(head);
     let may_link = !wants_image && head.exists() && pages >= head.pages;
     if pages == 0 {
         writer.drop_block(file, block);
@@ -244,13 +246,16 @@ fn write_block(
     } else if may_link && let Some((rest, merged)) = merge(writer, edits, linked, moves_chain)? {
         writer.add_link(file, block, rest, &merged);
     } else {
-        let mut slots = writer.source.read(file, &head, pages_of(block, pages), u64::MAX)?;
-        slots.apply(&edits.bytes);
-        let damaged = slots.damaged().collect();
+        let mut read = writer.read(file, &head, pages_of(block, pages), u64::MAX)?;
+        read.slots.apply(&edits.bytes);
+        let damaged = read.slots.damaged().collect();
+        if read.would_lose_pages() {
+            return writer.link_over(edits, head, moves_chain).map(|()| damaged);
+        }
         let is_as_created =
             revision == 1 && matches!(edits.iter().next(), Some((_, Edit::Patch { .. })));
         let add = if is_as_created { Writer::add_common_image } else { Writer::add_image };
-        add(writer, file, block, revision, &slots.into_bytes());
+        add(writer, file, block, revision, &read.slots.into_bytes());
         return Ok(damaged);
     }
     Ok(Vec::new())

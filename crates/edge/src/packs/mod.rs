@@ -4,7 +4,7 @@
 //! of *links* with the edits since. A checkpoint appends one link for each block that changed, and
 //! reads nothing to do so. Once a chain is long it is merged. Once it is heavy, or requests keep
 //! reading it, it is folded into a new image. Nothing is overwritten, so a crash tears nothing
-//! that a checkpoint names.
+//! that a checkpoint names. A block that [can't be read](unreadable) is neither folded nor moved.
 //!
 //! Any thread may read. Only jobs of the files' queue write, so never two at once.
 
@@ -24,11 +24,12 @@ mod slots;
 mod source;
 #[cfg(test)]
 mod tests;
+mod unreadable;
 mod writer;
 
 pub use block::{Block, BlockId, Held};
 pub use cleaning::Allowance;
-pub use edits::{Edit, Edits};
+pub use edits::{ALL_PAGES, Edit, Edits};
 pub use flush::Flush;
 pub use index::{Head, Index, NO_PACK, Place};
 pub use pieces::{Pieces, Span};

@@ -10,7 +10,7 @@ const OPEN_FILES: usize = 32;
 
 struct OpenPack {
     id: u32,
-    /// `None` if it is lost.
+    /// `None` if it is gone.
     file: Option<Arc<dyn File>>,
     ahead: ReadAhead,
 }
@@ -22,34 +22,41 @@ pub struct OpenPacks<'a> {
     is_scattered: bool,
     pub reads_ahead: bool,
     pub has_missed_a_file: bool,
+    /// How many reads have given zeros for bytes that the disk may still have.
+    pub failed_reads: u64,
 }
 
 impl<'a> OpenPacks<'a> {
     pub fn new(disk: &'a dyn Disk, is_scattered: bool) -> Self {
         let (open, reads_ahead) = (VecDeque::new(), !is_scattered);
-        Self { disk, open, is_scattered, reads_ahead, has_missed_a_file: false }
+        Self { disk, open, is_scattered, reads_ahead, has_missed_a_file: false, failed_reads: 0 }
     }
 
     /// What is lost or can't be read comes out as zeros.
     pub fn read(&mut self, packs: &Packs, span: Span) -> io::Result<Vec<u8>> {
+        let (mut bytes, at) = (vec![0; span.bytes as usize], u64::from(span.offset));
         let known = match self.open.iter().position(|open| open.id == span.pack) {
             Some(known) => known,
             None => {
-                let file = damage::unless_lost(self.open_file(packs, span.pack))?;
+                let opened = self.open_file(packs, span.pack);
+                if opened.as_ref().is_err_and(damage::is_damage) {
+                    self.failed_reads += 1;
+                    return Ok(bytes);
+                }
+                let file = damage::unless_lost(opened)?;
                 self.has_missed_a_file |= file.is_none();
                 self.open.truncate(OPEN_FILES - 1);
                 self.open.push_front(OpenPack { id: span.pack, file, ahead: ReadAhead::default() });
                 0
             }
         };
-        let (mut bytes, at) = (vec![0; span.bytes as usize], u64::from(span.offset));
         if let OpenPack { file: Some(file), ahead, .. } = &mut self.open[known] {
             if self.reads_ahead
                 && let Some(range) = ahead.after(at..at + u64::from(span.bytes))
             {
                 file.prefetch(range);
             }
-            damage::read_around(&**file, &mut bytes, at)?;
+            self.failed_reads += u64::from(damage::read_around(&**file, &mut bytes, at)?);
         }
         Ok(bytes)
     }

@@ -4,10 +4,11 @@ use super::common::ANY_DATABASE;
 use super::index::{Head, Place};
 use super::open_packs::OpenPacks;
 use super::slots::{Slots, retie};
-use super::{BLOCK_PAGES, Packs, Pieces, Pin, Span, bit, image};
+use super::{BLOCK_PAGES, Packs, Pieces, Pin, Span, bit, image, pages_of};
 use crate::pages::FileId;
 use std::borrow::Cow;
 use std::{io, ops::Range, sync::Arc};
+use tidewater_model::planted::planted;
 use tidewater_replication::Disk;
 
 /// A link is the place and size of the one before, its edits, and a checksum.
@@ -27,6 +28,9 @@ pub(super) struct Chain {
     pub is_broken: bool,
     /// The place and size of the link before those that were read.
     pub rest: (Place, u32),
+    /// How many links were read, and their size.
+    pub links: u8,
+    pub bytes: u32,
 }
 
 pub struct Source<'a> {
@@ -94,6 +98,13 @@ impl<'a> Source<'a> {
         match &mut self.supply {
             Supply::Disk(_) => None,
             Supply::AtHand(pieces) => Some(pieces),
+        }
+    }
+
+    pub(super) fn failed_reads(&self) -> u64 {
+        match &self.supply {
+            Supply::Disk(open) => open.failed_reads,
+            Supply::AtHand(_) => 0,
         }
     }
 
@@ -204,13 +215,14 @@ impl<'a> Source<'a> {
             }
             slots.apply(&chain.edits);
         }
-        slots.spoil(*lacking);
+        // A block that has shrunk while it was unreadable still has its dropped pages' bytes.
+        slots.spoil(lacking | u64::MAX.unbounded_shl(head.pages.into()));
         Ok(slots)
     }
 
     pub(super) fn chain(&mut self, file: FileId, block: u32, head: &Head) -> io::Result<&Chain> {
         let name = (head.last_link, head.links);
-        let chain = match self.chain.take().filter(|(last, _)| *last == name) {
+        let chain = match self.chain.take().filter(|(last, it)| *last == name && !it.is_broken) {
             Some((_, chain)) => chain,
             None => self.read_chain(file, block, head)?,
         };
@@ -224,13 +236,14 @@ impl<'a> Source<'a> {
         head: &Head,
     ) -> io::Result<Chain> {
         let (mut place, mut size) = (head.last_link, head.last_link_bytes);
-        let mut links = Vec::new();
+        let (mut links, mut bytes) = (Vec::new(), 0);
         while links.len() < head.links.into() {
             let mut link = self.bytes(Span::new(place, size))?.into_owned();
             let check = link.split_off(link.len() - 4);
             if check != link_check(file, block, &link) {
                 break;
             }
+            bytes += size;
             let word = |at: usize| u32::from_le_bytes(link.as_chunks().0[at]);
             (place, size) = (Place { pack: word(0), offset: word(1) }, word(2));
             links.push(link);
@@ -240,12 +253,27 @@ impl<'a> Source<'a> {
             edits: edits.concat(),
             is_broken: links.len() < head.links.into(),
             rest: (place, size),
+            links: links.len() as u8,
+            bytes,
         })
     }
 
     /// Some pages of a block's image, as they are stored.
     pub(super) fn stored(&mut self, head: &Head, pages: Range<u32>) -> io::Result<Vec<u8>> {
         self.bytes(head.image_span(pages)).map(Cow::into_owned)
+    }
+
+    /// A common image as it is stored, unless any of its pages fails its checksum.
+    pub(super) fn sound_common_image(
+        &mut self,
+        block: u32,
+        head: &Head,
+    ) -> io::Result<Option<Vec<u8>>> {
+        let stored = self.stored(head, 0..head.image_pages.into())?;
+        let mut slots = Slots::new(ANY_DATABASE, pages_of(block, head.image_pages));
+        image::unpack(head.sizes, 0, &stored, slots.bytes_mut());
+        let is_sound = slots.damaged().next().is_none() || planted("store-a-failed-read");
+        Ok(is_sound.then_some(stored))
     }
 
     fn bytes(&mut self, span: Span) -> io::Result<Cow<'_, [u8]>> {

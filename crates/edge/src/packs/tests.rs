@@ -1,6 +1,6 @@
 //! Packs against pages in memory, starting from a file that 0.2.0 left in mid-checkpoint.
 
-use super::{Allowance, Flush, Packs, Slots, Source, checksum};
+use super::{Allowance, Block, BlockId, Flush, Head, Packs, Slot, Slots, Source, checksum};
 use crate::earlier::loose;
 use crate::pages::{Cache, Extent, Fault, PageChange, PageStore, Stored, View};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -191,6 +191,98 @@ fn a_damaged_link_never_shows_an_older_page_and_spares_those_that_it_does_not_ed
         let found = view.reader(&disk).fetch(number).ok().map(|slot| slot.page);
         assert!(found == (!damaged.contains(&number)).then_some(*page), "page {number}");
     }
+}
+
+#[test]
+fn checkpoints_whose_reads_fail_lose_no_page() {
+    for seed in 0..20 {
+        let (disk, mut model) = (SimDisk::default(), Model::new(seed));
+        let (mut stored, mut store) =
+            (Stored::new(1), PageStore::new(Packs::empty("here".into(), 1)));
+        for round in 0..60 {
+            (0..1 + round % 7).for_each(|_| store.commit(DB, &mut stored, model.change()));
+            if round % 5 == 0 {
+                store.packs.condemn();
+            }
+            disk.fail_reads(model.random.random_bool(0.6));
+            checkpoint(&disk, &mut store, 100_000, |_| {});
+            disk.fail_reads(false);
+            model.check(&disk, &store, &stored);
+        }
+    }
+}
+
+#[test]
+fn a_chain_with_an_unreadable_link_stays_short() {
+    let (disk, mut model) = (SimDisk::default(), Model::new(1));
+    let (mut stored, mut store) = (Stored::new(1), PageStore::new(Packs::empty("here".into(), 1)));
+    let head = |store: &PageStore| store.packs.index.read().get(Stored::new(1).file(DB), 0);
+    while head(&store).links == 0 {
+        store.commit(DB, &mut stored, model.change());
+        checkpoint(&disk, &mut store, 0, |_| {});
+    }
+    store.packs.condemn();
+    let Head { last_link, image, .. } = head(&store);
+    for place in [last_link, image] {
+        disk.spoil_at(&super::path("here", place.pack), place.offset as usize);
+    }
+    for _ in 0..300 {
+        store.commit(DB, &mut stored, model.change());
+        checkpoint(&disk, &mut store, 100_000, |_| {});
+        assert!(head(&store).links <= 4);
+    }
+}
+
+/// A store that has checkpointed this many changes.
+fn store_after(disk: &dyn Disk, model: &mut Model, changes: usize) -> (PageStore, Stored) {
+    let (mut stored, mut store) = (Stored::new(1), PageStore::new(Packs::empty("here".into(), 1)));
+    (0..changes).for_each(|_| store.commit(DB, &mut stored, model.change()));
+    checkpoint(disk, &mut store, 0, |_| {});
+    (store, stored)
+}
+
+#[test]
+fn a_repair_of_some_pages_keeps_those_that_it_could_not_read() {
+    let (disk, mut model) = (SimDisk::default(), Model::new(1));
+    let (store, stored) = store_after(&disk, &mut model, 3);
+    let lent = [(1, Slot { revision: model.revision, page: model.pages.0[1] })];
+    disk.fail_reads(true);
+    let mended = store.packs.writer(&disk, 32 << 10).mend(stored.file(DB), &[1].into(), &lent);
+    assert_eq!(mended.ok(), Some(vec![1]));
+    disk.fail_reads(false);
+    model.check(&disk, &store, &stored);
+}
+
+#[test]
+fn a_copy_keeps_the_held_pages_that_it_could_not_read() {
+    let (disk, senders_disk) = (SimDisk::default(), SimDisk::default());
+    let (store, _) = store_after(&disk, &mut Model::new(1), 3);
+    let mut model = Model::new(1);
+    let (sender, stored) = store_after(&senders_disk, &mut model, 6);
+    let (file, mut source) = (stored.file(DB), Source::new(&senders_disk, sender.packs));
+    disk.fail_reads(true);
+    for number in 0..stored.extent.pages.div_ceil(64) {
+        let head = source.head(file, number);
+        let id = BlockId::new(file, number, head);
+        let Some(held) = store.packs.held_of(id) else { continue };
+        let block = Block::new(id, &head, &source.slots(file, id.numbers()).unwrap(), held);
+        let mut writer = store.packs.writer(&disk, 32 << 10);
+        assert!(!writer.add_block(&block).unwrap() && writer.commit().is_ok());
+    }
+    disk.fail_reads(false);
+    model.check(&disk, &store, &stored);
+}
+
+#[test]
+fn a_loose_file_that_cannot_be_read_is_not_converted() {
+    let (disk, mut model) = (SimDisk::default(), Model::new(1));
+    model.change();
+    let store = unconverted_store(&disk, model.stored(), &model.loose_file());
+    disk.fail_reads(true);
+    assert!(loose::pack_some(&disk, &store.packs, 32 << 10, 1 << 30).is_err());
+    disk.fail_reads(false);
+    convert(&disk, &store);
+    model.check(&disk, &store, &model.stored());
 }
 
 #[test]

@@ -6,7 +6,7 @@ use super::index::Split;
 use super::index::{Head, Index, NO_PACK, Place};
 use super::slots::{SLOT_BYTES, Slot, retie};
 use super::source::{self, Source};
-use super::{BLOCK_PAGES, Packs, Pin, image};
+use super::{BLOCK_PAGES, Edits, Packs, Pin, bit, image};
 use crate::files::Failure;
 use crate::pages::FileId;
 use parking_lot::MutexGuard;
@@ -231,8 +231,7 @@ impl Writer<'_> {
     pub(super) fn add_link(&mut self, file: FileId, block: u32, mut head: Head, edits: &[u8]) {
         let encode = |buffer: &mut _| source::encode_link(file, block, &head, edits, buffer);
         (head.last_link, head.last_link_bytes) = self.append(Kind::Links, encode);
-        let edited =
-            super::edits::decode(edits).fold(0, |mask, (_, it)| mask | super::bit(it.number()));
+        let edited = super::edits::decode(edits).fold(0, |mask, (_, it)| mask | bit(it.number()));
         match head.links {
             0 => {
                 (head.first_link_pack, head.chain_bytes) = (head.last_link.pack, 0);
@@ -276,23 +275,30 @@ impl Writer<'_> {
         let mut mended = Vec::new();
         for lent in lent.chunk_by(|(a, _), (b, _)| a / BLOCK_PAGES == b / BLOCK_PAGES) {
             let block = lent[0].0 / BLOCK_PAGES;
-            let (head, mut has_changed) = (self.head(file, block), false);
-            let mut slots = self.source.read(file, &head, head.numbers(block), u64::MAX)?;
+            let (head, mut changed) = (self.head(file, block), 0);
+            let mut read = self.read(file, &head, head.numbers(block), u64::MAX)?;
             for (number, Slot { revision, page }) in lent {
+                let slots = &mut read.slots;
                 if head.numbers(block).contains(number) {
                     let is_sound = slots.get(*number).is_some();
                     if *revision >= head.revision && (!is_sound || damaged.contains(number)) {
                         slots.put(*number, *revision, page);
-                        has_changed = true;
-                    } else if !is_sound {
-                        has_changed |= slots.restore(*number, page);
+                        changed |= bit(*number);
+                    } else if !is_sound && slots.restore(*number, page) {
+                        changed |= bit(*number);
                     }
                 }
                 let is_dropped = !head.numbers(block).contains(number);
                 mended.extend((is_dropped || slots.get(*number).is_some()).then_some(*number));
             }
-            if has_changed {
-                self.add_image(file, block, head.revision, &slots.into_bytes());
+            if changed == 0 {
+                continue;
+            }
+            if read.would_lose_pages() {
+                let edits = Edits::of_pages(file, head.revision, &read.slots, changed);
+                self.link_over(&edits, head, false)?;
+            } else {
+                self.add_image(file, block, head.revision, &read.slots.into_bytes());
             }
         }
         self.commit().map(|()| mended)

@@ -4,12 +4,13 @@ use super::kept::Kept;
 use super::table::Table;
 use super::{Backlog, sparse};
 use crate::packs::{Edit, Edits, checksum};
+use std::ops::Range;
 use tidewater_engine::PAGE_BYTES;
 
-pub fn replay(backlog: &Backlog) -> Table {
+pub fn replay(backlog: &Backlog, numbers: Range<u32>) -> Table {
     let mut table = Table::default();
     table.complete_after = backlog.filed.revision;
-    for block in Edits::sort(backlog.file, backlog.filed, backlog.changes.iter()) {
+    for block in Edits::sort(backlog.file, backlog.filed, numbers, backlog.changes.iter()) {
         let mut edits: Vec<_> = block.iter().collect();
         edits.sort_by_key(|(_, edit)| edit.number());
         for edits in edits.chunk_by(|(_, a), (_, b)| a.number() == b.number()) {

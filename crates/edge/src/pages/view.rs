@@ -8,8 +8,9 @@ use super::kept::Kept;
 use super::lasting::Replaced;
 use super::table::{Passed, Table};
 use super::{Backlog, Extent, Fault, FileId};
-use crate::packs::{Packs, Pin, checksum};
+use crate::packs::{ALL_PAGES, Packs, Pin, checksum};
 use rustc_hash::FxHashMap;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use tidewater_engine::{Delta, PAGE_BYTES, Patch};
 use tidewater_replication::Disk;
@@ -46,7 +47,13 @@ impl Fetched {
 impl View {
     /// The database's committed state. It takes time for each change, and reads nothing.
     pub fn load(packs: Arc<Packs>, backlog: &Backlog) -> Self {
-        let (file, head, table) = (backlog.file, backlog.extent(), super::replay::replay(backlog));
+        Self::load_part(packs, backlog, ALL_PAGES)
+    }
+
+    /// As [`View::load`], for a reader that wants no other pages than these.
+    pub fn load_part(packs: Arc<Packs>, backlog: &Backlog, numbers: Range<u32>) -> Self {
+        let (file, head) = (backlog.file, backlog.extent());
+        let table = super::replay::replay(backlog, numbers);
         let (fetched, snapshots) = Default::default();
         Self { packs, file, head, table, fetched, snapshots }
     }

@@ -1,5 +1,6 @@
 //! Replaces damaged pages and spool files with a peer's. Until then, whatever needs them waits.
 
+mod lending;
 mod pages;
 mod spool;
 
@@ -10,7 +11,8 @@ use crate::group::Group;
 use crate::pages::{FileId, WholePages};
 use crate::peer::{Body, PeerMessage};
 use crate::replica::Replica;
-use rand::seq::IndexedRandom;
+use lending::Lending;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,7 +57,23 @@ pub enum Message {
     Committed(Vec<LogId>),
 }
 
+/// What one ask is for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    Span(FileId, u32),
+    /// By queue and end.
+    Segment(u32, u64),
+}
+
 impl Message {
+    fn need(&self) -> Option<Need> {
+        match self {
+            Self::WantPages { file, span, .. } => Some(Need::Span(*file, *span)),
+            Self::WantRecords { queue, numbers } => Some(Need::Segment(*queue, numbers.end)),
+            _ => None,
+        }
+    }
+
     /// Names what it lends in this group, if anything.
     pub fn load(&self, group: GroupId) -> Option<u64> {
         match self {
@@ -70,14 +88,24 @@ impl Message {
     }
 }
 
+/// What is wrong with one span.
+#[derive(Default)]
+struct Damage {
+    pages: BTreeSet<u32>,
+    /// Since when it has been asked for, with no page mended.
+    asked_since: Option<Duration>,
+    /// The members whose last answer had none of those pages.
+    lacking: BTreeSet<NodeId>,
+}
+
 #[derive(Default)]
 pub struct Repairs {
-    /// The damaged pages of each span.
-    spans: BTreeMap<(FileId, u32), BTreeSet<u32>>,
-    /// Since when each of those spans has been asked for.
-    asked_since: BTreeMap<(FileId, u32), Duration>,
+    spans: BTreeMap<(FileId, u32), Damage>,
     /// By queue and end.
     segments: BTreeMap<(u32, u64), Arc<Segment>>,
+    /// What has been asked for or is being written, and until when it is not asked for again.
+    under_way: BTreeMap<Need, Duration>,
+    lending: Lending,
     next_ask: Duration,
     being_written: usize,
     /// Counts of the repairs that were written: ever, as of the latest checkpoint's end, and
@@ -90,7 +118,7 @@ pub struct Repairs {
 impl Repairs {
     pub fn want_pages(&mut self, file: FileId, pages: &[u32]) {
         for number in pages {
-            let damaged = self.spans.entry((file, number / SPAN_PAGES)).or_default();
+            let damaged = &mut self.spans.entry((file, number / SPAN_PAGES)).or_default().pages;
             if damaged.insert(*number) && damaged.len() == 1 {
                 tracing::warn!(db = %file.db, page = number, "a page is damaged: asking a peer");
                 metrics::counter!("tidewater_damage_found_total").increment(1);
@@ -99,20 +127,28 @@ impl Repairs {
     }
 
     fn note_mended(&mut self, file: FileId, span: u32, pages: &[u32]) {
-        let Some(damaged) = self.spans.get_mut(&(file, span)) else { return };
-        let before = damaged.len();
-        pages.iter().for_each(|number| _ = damaged.remove(number));
-        metrics::counter!("tidewater_repairs_total").increment((damaged.len() < before).into());
-        if damaged.is_empty() {
+        let Some(damage) = self.spans.get_mut(&(file, span)) else { return };
+        if pages.iter().filter(|number| damage.pages.remove(number)).count() > 0 {
+            metrics::counter!("tidewater_repairs_total").increment(1);
+            damage.asked_since = None;
+        }
+        if damage.pages.is_empty() {
             self.spans.remove(&(file, span));
-            self.asked_since.remove(&(file, span));
         }
     }
 
-    /// Some of the databases with a page that has been asked for in vain.
-    pub fn unmended(&self, now: Duration) -> impl Iterator<Item = DbId> {
-        let overdue = self.asked_since.iter().filter(|(_, since)| now >= **since + OVERDUE_AFTER);
+    /// Some of the databases with a page that has long been asked for, and that each of these peers
+    /// has said it lacks.
+    pub fn unmended(&self, now: Duration, peers: &[NodeId]) -> impl Iterator<Item = DbId> + use<> {
+        let overdue = self.spans.iter().filter(|(_, damage)| {
+            damage.asked_since.is_some_and(|since| now >= since + OVERDUE_AFTER)
+                && peers.iter().all(|peer| damage.lacking.contains(peer))
+        });
         BTreeSet::from_iter(overdue.map(|((file, _), _)| file.db)).into_iter().take(MOST_NAMED)
+    }
+
+    fn is_being_written(&self, need: Need) -> bool {
+        self.under_way.get(&need) == Some(&Duration::MAX)
     }
 
     pub fn want_segment(&mut self, segment: Arc<Segment>, error: &io::Error) {
@@ -136,43 +172,60 @@ impl Repairs {
         self.saving = self.replaced;
     }
 
+    /// Asks for a few of the things that it needs, and that it has not just asked for.
     pub fn ask(&mut self, env: &mut Env, replica: &Replica) {
-        if (self.spans.is_empty() && self.segments.is_empty()) || env.now.steady < self.next_ask {
+        let now = env.now.steady;
+        if (self.spans.is_empty() && self.segments.is_empty()) || now < self.next_ask {
             return;
         }
-        self.next_ask = env.now.steady + ASK_EVERY;
+        self.next_ask = now + ASK_EVERY;
         let stored =
             |file: &FileId| replica.state.stored(file.db).filter(|it| it.born == file.born);
-        self.spans.retain(|(file, _), damaged| {
-            damaged.split_off(&stored(file).map_or(0, |it| it.extent.pages));
-            !damaged.is_empty()
+        self.spans.retain(|(file, _), damage| {
+            damage.pages.split_off(&stored(file).map_or(0, |it| it.extent.pages));
+            damage.asked_since.get_or_insert(now);
+            !damage.pages.is_empty()
         });
-        let since = |span| (span, self.asked_since.get(&span).copied().unwrap_or(env.now.steady));
-        self.asked_since = self.spans.keys().copied().map(since).collect();
         let confirmed = |queue: u32| replica.buffer.queues[queue as usize].confirmed;
         self.segments.retain(|(queue, end), _| confirmed(*queue) < *end);
-        let pages = self.spans.keys().filter_map(|&(file, span)| {
-            Some(Message::WantPages { file, span, revision: stored(&file)?.extent.revision })
+        self.under_way.retain(|_, until| now < *until);
+        let (me, peers) = (env.me(), env.peers(replica.id));
+        let pages = self.spans.iter().filter_map(|(&(file, span), damage)| {
+            let want = Message::WantPages { file, span, revision: stored(&file)?.extent.revision };
+            Some((want, peers.is_empty() || !damage.lacking.is_empty()))
         });
-        let records = self.segments.values().map(|it| Message::WantRecords {
-            queue: it.queue,
-            numbers: it.first.max(confirmed(it.queue))..it.end,
+        let records = self.segments.values().map(|it| {
+            let numbers = it.first.max(confirmed(it.queue))..it.end;
+            (Message::WantRecords { queue: it.queue, numbers }, false)
         });
-        let (peers, applied) = (env.peers(replica.id), replica.last_applied());
+        let is_new =
+            |want: &Message| want.need().is_some_and(|it| !self.under_way.contains_key(&it));
+        let wants: Vec<_> = records.chain(pages).filter(|(want, _)| is_new(want)).collect();
+        let applied = replica.last_applied();
         let about = |message| PeerMessage::new(replica.id, Body::Repair { applied, message });
-        let wants: Vec<_> = records.chain(pages).collect();
         for peer in peers.iter().filter(|_| !wants.is_empty()) {
             env.send(*peer, about(Message::Committed(replica.committed_ends())));
         }
-        for want in wants.choose_multiple(&mut env.random, ASKED_AT_ONCE) {
-            if let Some(peer) = peers.choose(&mut env.random) {
-                env.send(*peer, about(want.clone()));
+        let room = ASKED_AT_ONCE.saturating_sub(self.under_way.len());
+        for (want, is_hard_to_find) in wants.choose_multiple(&mut env.random, room) {
+            self.under_way.extend(want.need().map(|need| (need, now + ASK_EVERY)));
+            // An error of its own disk may have passed, so a member also tries itself.
+            let lenders = peers.iter().copied().chain(is_hard_to_find.then_some(me));
+            match lenders.choose(&mut env.random) {
+                Some(lender) if lender == me => self.lending.queue(me, want.clone()),
+                Some(peer) => env.send(peer, about(want.clone())),
+                None => {}
             }
         }
     }
 }
 
 impl Group {
+    pub fn tend_repairs(&mut self, env: &mut Env) {
+        self.repairs.ask(env, &self.replica);
+        self.lend_next(env);
+    }
+
     pub fn receive_repair(
         &mut self,
         env: &mut Env,
@@ -183,36 +236,18 @@ impl Group {
         match message {
             Message::Pages { .. } | Message::Records { .. }
                 if !env.raft.shares_history(self.replica.id, applied) => {}
-            Message::WantPages { file, span, revision } => {
-                self.lend_pages(env, from, file, span, revision)
+            Message::WantPages { .. } | Message::WantRecords { .. } => {
+                self.repairs.lending.queue(from, message);
+                self.lend_next(env);
             }
             Message::Pages { file, span, revision, pages } => {
-                self.take_pages(env, file, span, revision, pages)
+                self.take_pages(env, from, file, span, revision, pages)
             }
             Message::Committed(ends) => env.raft.learn_committed(self.replica.id, &ends),
-            Message::WantRecords { queue, numbers } => self.lend_records(env, from, queue, numbers),
             Message::Records { queue, first, records } => {
                 self.take_records(env, queue, first, records)
             }
         }
-    }
-
-    fn lend(
-        &self,
-        env: &mut Env,
-        to: NodeId,
-        read: impl FnOnce(&dyn Disk) -> Option<Message> + Send + 'static,
-    ) {
-        let (id, applied) = (self.replica.id, self.replica.last_applied());
-        // In line with checkpoints, so that the files hold still.
-        env.spawn(JobKind::Files, read, move |core, message| {
-            let Some(message) = message else { return };
-            let message = PeerMessage::new(id, Body::Repair { applied, message });
-            // The member asks on a timer, and can't know that its answer is still on a narrow link.
-            if message.load().is_none_or(|load| !core.env.on_their_way.contains(&load)) {
-                core.env.send(to, message);
-            }
-        });
     }
 
     /// What `write` wrote counts once a checkpoint names it, and the lender may be about to leave.
@@ -220,12 +255,15 @@ impl Group {
     fn write_repair<T: Send + 'static>(
         &mut self,
         env: &mut Env,
+        need: Need,
         write: impl FnOnce(&dyn Disk) -> Result<T, Failure> + Send + 'static,
         then: impl FnOnce(&mut Group, io::Result<T>) + Send + 'static,
     ) {
         self.repairs.being_written += 1;
-        env.spawn_for(self.key(), JobKind::Files, write, |group, env, written| {
+        self.repairs.under_way.insert(need, Duration::MAX);
+        env.spawn_for(self.key(), JobKind::Files, write, move |group, env, written| {
             group.repairs.being_written -= 1;
+            group.repairs.under_way.remove(&need);
             match written {
                 Ok(written) => then(group, Ok(written)),
                 Err(Failure::Write(error)) => {

@@ -1,6 +1,7 @@
 //! Lends spans of pages, and mends a file with those that are lent.
 
-use super::{Message, SPAN_PAGES};
+use super::lending::Loan;
+use super::{Message, Need, SPAN_PAGES};
 use crate::env::Env;
 use crate::group::Group;
 use crate::packs::Slot;
@@ -9,20 +10,15 @@ use tidewater_model::NodeId;
 use tidewater_replication::Disk;
 
 impl Group {
-    pub(super) fn lend_pages(
-        &mut self,
-        env: &mut Env,
-        to: NodeId,
-        file: FileId,
-        span: u32,
-        revision: u64,
-    ) {
-        let Some(backlog) = self.replica.backlog_of(file) else { return };
+    pub(super) fn loan_of_pages(&self, file: FileId, span: u32, revision: u64) -> Option<Loan> {
+        let backlog = self.replica.backlog_of(file)?;
         let revision = revision.max(self.replica.pages.frozen_revision(file));
         let packs = self.replica.pages.packs.clone();
-        self.lend(env, to, move |disk| {
-            let mut view = View::load(packs, &backlog.up_to(revision));
-            let (head, start) = (view.head, span * SPAN_PAGES);
+        Some(Box::new(move |disk| {
+            let start = span * SPAN_PAGES;
+            let mut view =
+                View::load_part(packs, &backlog.up_to(revision), start..start + SPAN_PAGES);
+            let head = view.head;
             let (mut reader, mut numbers, mut bytes) = (view.reader(disk), Vec::new(), Vec::new());
             for number in start..head.pages.min(start + SPAN_PAGES) {
                 match reader.fetch(number) {
@@ -34,25 +30,30 @@ impl Group {
             }
             let pages = WholePages::pack(numbers, &bytes);
             Some(Message::Pages { file, span, revision: head.revision, pages })
-        });
+        }))
     }
 
     pub(super) fn take_pages(
         &mut self,
         env: &mut Env,
+        from: NodeId,
         file: FileId,
         span: u32,
         revision: u64,
         pages: WholePages,
     ) {
         let stored = self.replica.state.stored(file.db).filter(|it| it.born == file.born);
-        let Some((stored, damaged)) = stored.zip(self.repairs.spans.get(&(file, span)).cloned())
-        else {
+        let Some((stored, damage)) = stored.zip(self.repairs.spans.get_mut(&(file, span))) else {
             return;
         };
         // The peer may have the same pages damaged.
-        let is_useful = pages.numbers().iter().any(|number| damaged.contains(number));
-        if !is_useful || revision > stored.extent.revision {
+        if !pages.numbers().iter().any(|number| damage.pages.contains(number)) {
+            damage.lacking.insert(from);
+            return;
+        }
+        damage.lacking.remove(&from);
+        let (damaged, need) = (damage.pages.clone(), Need::Span(file, span));
+        if revision > stored.extent.revision || self.repairs.is_being_written(need) {
             return;
         }
         let (packs, pack_bytes) = (self.replica.pages.packs.clone(), env.config.pack_bytes());
@@ -61,7 +62,7 @@ impl Group {
             pages.for_each(|number, page| lent.push((number, Slot { revision, page: *page })));
             packs.writer(disk, pack_bytes).mend(file, &damaged, &lent)
         };
-        self.write_repair(env, write, move |group, mended| {
+        self.write_repair(env, need, write, move |group, mended| {
             group.repairs.note_mended(file, span, &mended.unwrap_or_default());
         });
     }

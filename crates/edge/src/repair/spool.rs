@@ -1,25 +1,19 @@
 //! Lends buffered records, and replaces a spool file with those that are lent.
 
-use super::Message;
+use super::lending::Loan;
+use super::{Message, Need};
 use crate::buffer::{Segment, Source};
 use crate::env::Env;
 use crate::group::Group;
 use std::ops::Range;
-use tidewater_model::NodeId;
 use tidewater_model::record::Record;
 use tidewater_replication::Disk;
 
 impl Group {
-    pub(super) fn lend_records(
-        &mut self,
-        env: &mut Env,
-        to: NodeId,
-        queue: u32,
-        numbers: Range<u64>,
-    ) {
-        let Some(held) = self.replica.buffer.queues.get(queue as usize) else { return };
+    pub(super) fn loan_of_records(&self, queue: u32, numbers: Range<u64>) -> Option<Loan> {
+        let held = self.replica.buffer.queues.get(queue as usize)?;
         if numbers.start < held.confirmed || numbers.end > held.end {
-            return;
+            return None;
         }
         let (first, count) = (numbers.start, (numbers.end - numbers.start) as usize);
         let (mut segments, mut fresh, mut next) = (Vec::new(), Vec::new(), first);
@@ -36,7 +30,7 @@ impl Group {
             }
         }
         let folder = self.replica.pages.folder.clone();
-        self.lend(env, to, move |disk| {
+        Some(Box::new(move |disk| {
             let mut records = Vec::new();
             for segment in segments {
                 records.append(&mut segment.read(disk, &folder, first, None).ok()?);
@@ -44,7 +38,7 @@ impl Group {
             records.append(&mut fresh);
             records.truncate(count);
             Some(Message::Records { queue, first, records })
-        });
+        }))
     }
 
     /// The file's first records may have been confirmed, and be gone from every member, so the
@@ -69,12 +63,17 @@ impl Group {
             }
             Ok(segment)
         };
-        self.write_repair(env, write, |group, written| match written {
-            Ok(segment) => {
-                metrics::counter!("tidewater_repairs_total").increment(1);
-                group.replica.buffer.replace_segment(segment);
-            }
-            Err(error) => group.repairs.want_segment(damaged, &error),
-        });
+        self.write_repair(
+            env,
+            Need::Segment(key.0, key.1),
+            write,
+            |group, written| match written {
+                Ok(segment) => {
+                    metrics::counter!("tidewater_repairs_total").increment(1);
+                    group.replica.buffer.replace_segment(segment);
+                }
+                Err(error) => group.repairs.want_segment(damaged, &error),
+            },
+        );
     }
 }

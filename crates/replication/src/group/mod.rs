@@ -255,6 +255,12 @@ impl RaftGroup {
         self.log.id_at(self.written.index).filter(|_| self.written != all)
     }
 
+    /// The entry after which no checkpoint can cover the log until more of it commits, if one covers all the rest.
+    pub fn stuck_after(&self) -> Option<LogId> {
+        let is_stuck = self.checkpointed == self.commit && self.checkpointed <= self.written.index;
+        self.log.id_at(self.checkpointed).filter(|_| is_stuck)
+    }
+
     fn each_saved(&mut self) -> impl Iterator<Item = &mut Saved> {
         let awaited = self.awaited.iter_mut().map(|(_, saved)| saved);
         awaited.chain([&mut self.written, &mut self.synced])

@@ -49,6 +49,8 @@ pub struct Raft {
     to_flush: Vec<GroupId>,
     /// Groups that may have something to write.
     to_write: Vec<GroupId>,
+    /// Groups whose last entries can't commit, and keep the oldest segment of a log that is over its bound.
+    to_carry: Vec<GroupId>,
     /// Groups that wait for a sync.
     writing: Vec<GroupId>,
     /// How large the shared log may grow for the sake of members that are catching up.
@@ -109,6 +111,7 @@ impl Raft {
             rivals_of_left: BTreeMap::new(),
             to_flush: Vec::new(),
             to_write: Vec::new(),
+            to_carry: Vec::new(),
             writing: Vec::new(),
             log_room_bytes: 0,
             time: now,

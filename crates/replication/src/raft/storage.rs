@@ -1,6 +1,6 @@
 //! What a loop's groups keep on disk: their part of the shared log, checkpoints, copies and trimming.
 
-use super::Raft;
+use super::{Raft, Slot};
 use crate::shared_log::{Recall, Recalled, Record, Writing};
 use crate::{Base, Event, Index};
 use tidewater_model::planted::planted;
@@ -124,6 +124,14 @@ impl Raft {
                 self.writing.extend((!slot.group.awaits_sync()).then_some(id));
                 slot.group.mark_written(frame);
             }
+            // The groups that are left over are found again at the next heartbeat.
+            for id in self.to_carry.drain(..) {
+                let Some(Slot { group, .. }) = self.groups.get(&id) else { continue };
+                let has_room = log.journal.frame_bytes() - before < FRAME_BYTES_OF_A_LOOP;
+                if let Some(previous) = group.stuck_after().filter(|_| has_room) {
+                    log.carry_entries(id, previous, &group.log);
+                }
+            }
             if log.journal.frame_bytes() > before {
                 self.added = (frame, added + log.journal.frame_bytes() - before);
                 log.wait(self.id);
@@ -169,9 +177,11 @@ impl Raft {
     /// The rest of what is past the bound stays on the disk alone.
     ///
     /// A segment names each group that has entries in it. A loop takes out only its own groups' names,
-    /// and the segment goes once none is left.
+    /// and the segment goes once none is left. Entries that can't commit would keep it for ever, and
+    /// every later segment with it. So past the bound they are written again, in the newest segment.
     pub(super) fn trim(&mut self) {
         self.groups.values_mut().for_each(|slot| slot.group.trim_spare());
+        self.to_carry.clear();
         let (uncheckpointed, mut log) = (self.uncheckpointed_bytes(), self.log.lock());
         log.uncheckpointed_bytes[self.id] = uncheckpointed;
         let bound =
@@ -188,6 +198,9 @@ impl Raft {
                 if is_over {
                     let awaited = if is_full { last } else { slot.group.awaited_after(&self.cx) };
                     slot.group.trim(last.min(awaited));
+                }
+                if is_over && slot.group.stuck_after().is_some_and(|after| after.index < last) {
+                    self.to_carry.push(*id);
                 }
                 // What is unlogged may say that these are the entries of an earlier log of the group.
                 let needs_it = slot.group.log.start().index < last || !self.unlogged.is_empty();

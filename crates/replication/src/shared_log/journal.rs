@@ -105,6 +105,18 @@ impl Journal {
         self.segments.back_mut().expect("a segment was started").last.insert(group, last);
     }
 
+    /// Adds all of `log` after `previous` again, so that no earlier segment is needed for it. If those
+    /// entries were condemned, so is the segment that has them now.
+    pub fn carry_entries(&mut self, group: GroupId, previous: LogId, log: &Log) {
+        let was_condemned = self.condemned().any(|it| it.last.get(&group) > Some(&previous.index));
+        count("carry_entries");
+        self.cut(group, previous.index);
+        self.add_entries(group, previous, log);
+        if was_condemned {
+            self.condemn();
+        }
+    }
+
     /// The group's entries after `index` are void, wherever they were written.
     pub fn cut(&mut self, group: GroupId, index: Index) {
         for segment in &mut self.segments {

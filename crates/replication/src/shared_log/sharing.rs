@@ -175,6 +175,12 @@ impl LogState {
         self.journal.add_entries(group, previous, log);
     }
 
+    /// As [`Journal::carry_entries`].
+    pub fn carry_entries(&mut self, group: GroupId, previous: LogId, log: &Log) {
+        self.begin_frame();
+        self.journal.carry_entries(group, previous, log);
+    }
+
     /// A frame's segment is settled before its first record, so that a restatement comes first.
     fn begin_frame(&mut self) {
         if self.journal.frame_bytes() == 0 && self.journal.needs_segment(self.segment_bytes) {

@@ -433,6 +433,63 @@ fn the_log_stays_bounded_while_a_member_is_down() {
     settle(&mut cluster);
 }
 
+/// `C` gets an entry of `G` and never hears whether it was committed, while `A` goes on writing to another group.
+fn cluster_with_a_stuck_entry() -> (Cluster, GroupId) {
+    let (mut cluster, busy) = (Cluster::new(11, 4), GroupId(8));
+    (cluster.retain_bytes, cluster.latency) = (10_000, ms(10));
+    cluster.start_all();
+    cluster.found(G, &[B, C, SPARE]);
+    cluster.found(busy, &[A, C]);
+    assert!(cluster.run_until(ms(10_000), |it| it.is_settled(G) && it.is_settled(busy)).is_some());
+    cluster.crash(SPARE);
+    cluster.write(B, G);
+    assert!(cluster.run_until(ms(100), |it| it.committed(G) > 0 && is_stuck(it)).is_some());
+    cluster.cuts.extend([(B, C)]);
+    (cluster, busy)
+}
+
+fn is_stuck(cluster: &Cluster) -> bool {
+    let status = cluster.nodes[&C].running.as_ref().unwrap().raft.status(G).unwrap();
+    status.last.index > status.committed
+}
+
+fn write_and_check_the_bound(cluster: &mut Cluster, busy: GroupId) {
+    for _ in 0..100 {
+        (0..10).for_each(|_| cluster.write(A, busy));
+        cluster.run_for(ms(100));
+        cluster.checkpoint(C);
+        cluster.run_for(ms(300));
+        assert!(cluster.raft(C).unwrap().log_bytes() < 16_000);
+    }
+    assert!(is_stuck(cluster));
+}
+
+#[test]
+fn the_log_stays_bounded_beside_an_entry_that_cannot_commit_and_keeps_that_entry() {
+    let (mut cluster, busy) = cluster_with_a_stuck_entry();
+    let last = cluster.raft(C).unwrap().status(G).unwrap().last;
+    for _ in 0..2 {
+        write_and_check_the_bound(&mut cluster, busy);
+        cluster.crash(C);
+        cluster.start(C);
+        assert_eq!(cluster.raft(C).unwrap().status(G).unwrap().last, last);
+        cluster.run_for(ms(3000));
+    }
+    cluster.cuts.clear();
+    cluster.start(SPARE);
+    settle(&mut cluster);
+}
+
+#[test]
+fn an_entry_that_is_written_again_still_holds_up_the_purge_of_the_log() {
+    let (mut cluster, busy) = cluster_with_a_stuck_entry();
+    cluster.run_for(ms(100));
+    cluster.raft(C).unwrap().condemn_log();
+    write_and_check_the_bound(&mut cluster, busy);
+    let raft = cluster.raft(C).unwrap();
+    assert!(!raft.is_log_purged() && raft.condemned_entries().any(|(group, _)| group == G));
+}
+
 #[test]
 fn a_member_catches_up_from_the_leaders_disk_and_gets_a_copy_only_if_that_has_lost_the_log() {
     for is_lost in [false, true] {
