@@ -14,7 +14,7 @@ The restarted node read the frame, synced it without error, and acknowledged wha
 | --- | --- |
 | A new kind of fault, with its own repair | Every reader needs a second path |
 | Treat the whole file as lost | Throws away what may be the last sound copy of the rest |
-| **Read again 4 KiB at a time, with zeros for what fails** | None found: checksums fail, and the usual repair follows |
+| **Read again 4 KiB at a time, with zeros for what fails** | Checksums fail, and the usual repair follows. We found no catch then, but [a checkpoint stored those zeros](bugs/checkpoint-stores-a-failed-read.md) |
 
 A segment that had such a block is never used again. Repair can't cure a disk that reads nothing, so a node that
 finds new errors in three different seconds leaves the leading to others, until it has gone a minute without.

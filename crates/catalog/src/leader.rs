@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refusal};
 use tidewater_model::{Code, Epoch, Error, NodeId, limits};
-use tidewater_net::{CallError, LEASE_HAS_ENDED, Net, Service};
+use tidewater_net::{CallError, LEASE_HAS_ENDED, Net, Service, boot_clock, sleep_until_boot_clock};
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
@@ -61,8 +61,8 @@ pub(crate) struct Attempts<'a> {
     last_doubt: Option<Box<(NodeId, Error)>>,
     has_lost_a_leader: bool,
     may_hurry: bool,
-    /// When the lease ends of an attempt that was repeated at once.
-    lease_ends: Option<Instant>,
+    /// When the lease ends of an attempt that was repeated at once, by the [`boot_clock`].
+    lease_ends: Option<Duration>,
     extended: bool,
     retries: u32,
     /// How long its attempts so far have taken.
@@ -114,7 +114,7 @@ impl<'a> Attempts<'a> {
 
     pub async fn outwait_earlier(&mut self) {
         if let Some(end) = self.lease_ends.take() {
-            sleep_until(end).await;
+            sleep_until_boot_clock(end).await;
         }
     }
 
@@ -216,7 +216,7 @@ impl<'a> Attempts<'a> {
 
     async fn after_losing_leader(&mut self, call: &GroupCall) -> Result<(), Error> {
         if std::mem::take(&mut self.may_hurry) && has_own_key(call) {
-            self.lease_ends = Some(Instant::now() + LEASE_HAS_ENDED);
+            self.lease_ends = Some(boot_clock() + LEASE_HAS_ENDED);
         } else {
             outwait_lease(call).await;
         }
@@ -325,7 +325,7 @@ impl<'a> Attempts<'a> {
 /// For a call that has been given up with no answer. Afterwards it has committed, or never will.
 pub(crate) async fn outwait_lease(call: &GroupCall) {
     if may_write(call) {
-        sleep(LEASE_HAS_ENDED).await;
+        sleep_until_boot_clock(boot_clock() + LEASE_HAS_ENDED).await;
     }
 }
 

@@ -23,5 +23,6 @@ pub use keepers::Keepers;
 pub use lakes::no_lake_node;
 pub use leader::Timeouts;
 pub use names::{Incarnation, LAST_HOLDER_FIRST, no_such_database};
+pub use repeatable::request_may_write;
 pub use router::{Forward, Home, Routed, Router};
 pub use sql::{CATALOG_CLOCK, Catalog, Row, Sql, json};

@@ -14,7 +14,10 @@ pub(crate) fn is_repeatable(call: &GroupCall) -> bool {
 
 /// Whether a user's data may have changed if the call ran.
 pub(crate) fn may_write(call: &GroupCall) -> bool {
-    let GroupCall::Sql { request, .. } = call else { return false };
+    matches!(call, GroupCall::Sql { request, .. } if request_may_write(request))
+}
+
+pub fn request_may_write(request: &SqlRequest) -> bool {
     request.session.transaction.is_some() || !only_reads(request)
 }
 

@@ -3,6 +3,7 @@
 //! A node knows it only as an interval, as wide as its round trips to them. That is kept against the
 //! node's steady clock, so it holds whatever is done to its wall clock, and widens while no voter answers.
 
+use crate::limits::CLOCK_SKEW;
 use crate::planted::planted;
 use crate::{NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -11,8 +12,8 @@ use std::time::Duration;
 
 /// An interval up to this wide is waited out, which takes no longer than a commit does anyway.
 pub const NARROW: Duration = Duration::from_millis(2);
-/// Two clocks differ in rate by less than one part in this many.
-const DRIFT: u32 = 20_000;
+/// A steady clock, which NTP doesn't correct, is out by less than one part in this many.
+const DRIFT: u32 = 5_000;
 /// Commit times never fall, so a time that is further ahead than this could not be taken back.
 const LONG_WAY_AHEAD: Duration = Duration::from_secs(10);
 
@@ -30,6 +31,13 @@ pub struct Uncertainty {
     pub ahead: Duration,
     pub behind: Duration,
     pub own_clock_is_out_by: Duration,
+}
+
+impl Uncertainty {
+    /// Whether the node goes by its own clock, though the cluster's time is a long way ahead of that.
+    pub fn is_doubting(&self) -> bool {
+        self.own_clock_is_out_by > LONG_WAY_AHEAD && self.behind >= self.own_clock_is_out_by
+    }
 }
 
 impl Interval {
@@ -67,28 +75,48 @@ impl Interval {
 
 /// What one node knows of other nodes' clocks.
 #[derive(Debug, Default)]
-pub struct Clocks(BTreeMap<NodeId, Interval>);
+pub struct Clocks {
+    heard: BTreeMap<NodeId, Interval>,
+    /// The node's steady clock and its own time, when that last agreed with the cluster's.
+    agreed: Option<(Duration, Timestamp)>,
+}
 
 impl Clocks {
     /// Takes a node's word that its clock read `time`, at some instant between two of the steady clock.
     pub fn hear(&mut self, node: NodeId, asked: Duration, answered: Duration, time: Timestamp) {
         let read_at_once = Interval { at: asked, early: time, late: time }.moved_to(answered);
         let heard = Interval { early: time, ..read_at_once };
-        let both = self.0.get(&node).map(|known| {
+        let both = self.heard.get(&node).map(|known| {
             let Interval { at, early, late } = known.moved_to(answered);
             Interval { at, early: early.max(heard.early), late: late.min(heard.late) }
         });
         // If both can't be true, that clock has been set.
-        self.0.insert(node, both.filter(|it| it.early <= it.late).unwrap_or(heard));
+        self.heard.insert(node, both.filter(|it| it.early <= it.late).unwrap_or(heard));
     }
 
     /// A node's `own` time, but no later than half of all the clocks that it knows, counting its own. It
     /// stands in for the median, and errs early, since a time that is ahead can't be taken back.
     pub fn held_back(&self, own: Timestamp, now: Duration) -> Timestamp {
         let mut times: Vec<_> =
-            self.0.values().map(|it| it.moved_to(now).late).chain([own]).collect();
+            self.heard.values().map(|it| it.moved_to(now).late).chain([own]).collect();
         times.sort();
         own.min(times[(times.len() - 1) / 2])
+    }
+
+    /// As [`Clocks::median`]. If the node's `own` clock has fallen behind since it last agreed with the
+    /// cluster's time, then it is not the others that have run ahead, and they are followed.
+    pub fn measure(
+        &mut self,
+        voters: &[(NodeId, &str)],
+        now: Duration,
+        own: Timestamp,
+    ) -> Option<Interval> {
+        let undisturbed = self.agreed.map_or(own, |(at, time)| time.plus(now.saturating_sub(at)));
+        let median = self.median(voters, now, own.max(undisturbed))?;
+        if median.uncertainty(own).own_clock_is_out_by <= CLOCK_SKEW {
+            self.agreed = Some((now, own));
+        }
+        Some(median)
     }
 
     /// Where the median of the voters' clocks is, whatever those that never answered read. Each voter
@@ -102,7 +130,7 @@ impl Clocks {
         now: Duration,
         own: Timestamp,
     ) -> Option<Interval> {
-        let known = |&(node, region)| Some((self.0.get(&node)?.moved_to(now), region));
+        let known = |&(node, region)| Some((self.heard.get(&node)?.moved_to(now), region));
         let mut known: Vec<(Interval, &str)> = voters.iter().filter_map(known).collect();
         known.sort_by_key(|(it, _)| it.late);
         let late = known.get(voters.len() / 2)?.0.late;
@@ -176,6 +204,29 @@ mod tests {
     }
 
     #[test]
+    fn a_node_follows_one_regions_voters_if_it_is_its_own_clock_that_has_fallen_behind() {
+        let voters = [(NodeId(0), "a"), (NodeId(1), "a"), (NodeId(2), "b")];
+        // Each step gives the errors of that region's clocks and of the node's, in milliseconds.
+        let follows = |steps: &[(i64, i64)]| {
+            let (mut clocks, mut known) = (Clocks::default(), None);
+            for (second, (theirs, own)) in (0..).zip(steps) {
+                let (now, time) =
+                    (ms(second as u64 * 1000), |error| Timestamp((second * 1000 + error) * 1000));
+                for ((node, _), error) in voters.iter().zip([theirs, theirs, own]) {
+                    clocks.hear(*node, now, now, time(error));
+                }
+                known = clocks.measure(&voters, now, time(own));
+            }
+            known.is_some()
+        };
+        assert!(follows(&[(0, 0), (0, -DAY), (0, -DAY)]));
+        assert!(follows(&Vec::from_iter((0..200).map(|step| (0, -100 * step)))));
+        assert!(!follows(&[(0, 0), (DAY, 0)]));
+        assert!(!follows(&[(0, 0), (0, DAY), (DAY, 0)]));
+        assert!(!follows(&Vec::from_iter((0..200).map(|step| (100 * step, 0)))));
+    }
+
+    #[test]
     fn answers_narrow_the_interval_until_a_clock_is_set_and_silence_widens_it() {
         let (mut clocks, voter) = (Clocks::default(), [(NodeId(1), "a")]);
         let width = |clocks: &Clocks, now| {
@@ -186,7 +237,7 @@ mod tests {
         clocks.hear(NodeId(1), ms(0), ms(50), Timestamp(50_000));
         clocks.hear(NodeId(1), ms(100), ms(150), Timestamp(100_000));
         assert!(width(&clocks, ms(150)) < ms(1));
-        assert!((ms(360)..ms(361)).contains(&width(&clocks, ms(3_600_150))));
+        assert!((ms(1440)..ms(1441)).contains(&width(&clocks, ms(3_600_150))));
         clocks.hear(NodeId(1), ms(200), ms(250), Timestamp(-DAY * 1000));
         assert!(clocks.median(&voter, ms(250), Timestamp(0)).unwrap().late < Timestamp(0));
     }

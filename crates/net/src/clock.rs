@@ -1,9 +1,8 @@
 //! Measures this node against the cluster's time. See [`tidewater_model::clock`].
 
-use crate::{Net, Service};
+use crate::{Net, Service, boot_clock};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rustix::time::{ClockId, clock_gettime};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::clock::{Clocks, Interval, Uncertainty};
@@ -19,12 +18,6 @@ const CALLS_AT_ONCE: usize = 256;
 
 /// A node's own clock, and the catalog's voters if it has been told them.
 type Answer = (Timestamp, Option<Vec<NodeId>>);
-
-/// The time since the machine started. Unlike an `Instant`, it counts a suspension, as the clocks of
-/// other machines do.
-pub fn boot_clock() -> Duration {
-    clock_gettime(ClockId::Boottime).try_into().expect("a time above zero")
-}
 
 /// All are kept against the [`boot_clock`].
 #[derive(Default)]
@@ -86,7 +79,13 @@ impl Net {
     }
 
     pub fn clock_uncertainty(&self) -> Option<Uncertainty> {
-        Some(self.cluster_time()?.uncertainty(Timestamp::now()))
+        let (time, own) = (self.0.time.lock(), Timestamp::now());
+        let known = time.median.or(time.undoubted)?.moved_to(boot_clock());
+        let measured = known.uncertainty(own);
+        // A node that doubts the voters goes by its own clock, so it may be all that far behind.
+        let doubting =
+            Uncertainty { ahead: Duration::ZERO, behind: known.late.since(own), ..measured };
+        Some(if time.median.is_some() { measured } else { doubting })
     }
 
     /// Whose clocks a lake node goes by while too few voters have answered. An edge needs none, as it
@@ -121,7 +120,7 @@ impl Net {
         let region = |id| config.node(id).map_or("", |node| &*node.region);
         let voters = time.voters.clone().unwrap_or_else(|| config.founders());
         let voters: Vec<_> = voters.into_iter().map(|id| (id, region(id))).collect();
-        time.median = time.clocks.median(&voters, now, Timestamp::now());
+        time.median = time.clocks.measure(&voters, now, Timestamp::now());
         time.undoubted = time.clocks.median(&voters, now, Timestamp(i64::MAX));
     }
 }

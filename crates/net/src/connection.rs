@@ -3,6 +3,7 @@
 //! It does no I/O. Its bytes are moved by a [task](crate::carrying) or by a [loop](crate::links).
 //! A connection that closes is never reopened, and fails its pending calls as unknown.
 
+use crate::boot_clock::{boot_clock, instant_before};
 use crate::frame::{Frame, Head, Kind, Traffic};
 use crate::lease::Lease;
 use crate::links::{LoopWaiter, Port};
@@ -32,6 +33,7 @@ pub(crate) const KEPT_BUFFER_BYTES: usize = 1 << 20;
 const SILENCE: Duration = Duration::from_millis(300);
 /// Counted in our own ticks, so that a pause of this process isn't blamed on the peer.
 const SILENT_TICKS_UNTIL_DEAD: u32 = 50;
+const TICKS_BETWEEN_PINGS: u64 = 20;
 
 /// Whoever waits for a call's reply. Dropping it fails the call as unknown.
 pub(crate) enum Waiter {
@@ -97,6 +99,7 @@ struct State {
     refuses_calls: bool,
     has_said_goodbye: bool,
     /// `None` once it is closed.
+    ticks: u64,
     lease: Option<Lease>,
     /// Some of the waiters may be for a group's leader, which commits only under a lease.
     renews_lease: bool,
@@ -176,8 +179,8 @@ impl Drop for Pending {
 }
 
 impl Connection {
-    /// `began` is before the handshake.
-    pub fn new(net: &Net, peer: NodeId, traffic: Traffic, began: Instant) -> Arc<Self> {
+    /// `began` is the [`boot_clock`] before the handshake.
+    pub fn new(net: &Net, peer: NodeId, traffic: Traffic, began: Duration) -> Arc<Self> {
         let phase = watch::Sender::new(Phase::Dialling);
         let (last_call, lease) = (rand::random::<u64>() >> 2, Some(Lease::new(began)));
         let state = Mutex::new(State { last_call, lease, ..State::default() });
@@ -345,31 +348,31 @@ impl Connection {
     }
 
     /// `None` for a call that is no longer awaited, as later renewals are not for it.
-    pub fn lease_ends(&self, call: u64) -> Option<Instant> {
+    pub fn lease_ends(&self, call: u64) -> Option<std::time::Instant> {
         let own = self.lease_if(|state| state.may_go_on(call))?;
         if self.traffic != Traffic::Overflow {
-            return Some(own);
+            return Some(instant_before(own));
         }
         let net = self.net.upgrade()?;
         let connections = net.connections.lock();
         let of_peer = connections.iter().filter(|it| it.peer == self.peer);
         let stand_ins = of_peer.filter_map(|it| it.lease_if(|it| it.stood_for.contains(&call)));
-        stand_ins.chain([own]).max()
+        stand_ins.chain([own]).max().map(instant_before)
     }
 
-    fn lease_if(&self, covers: impl FnOnce(&State) -> bool) -> Option<Instant> {
+    fn lease_if(&self, covers: impl FnOnce(&State) -> bool) -> Option<Duration> {
         let state = self.state.lock();
         state.lease.as_ref().filter(|_| covers(&state)).map(Lease::ends)
     }
 
     fn tell_clock(&self, state: &mut State) {
-        if let Some(clock) = state.lease.as_mut().and_then(|it| it.clock_to_tell(Instant::now())) {
+        if let Some(clock) = state.lease.as_mut().and_then(|it| it.clock_to_tell(boot_clock())) {
             self.signal(state, (Kind::Clock, Service::Node, clock));
         }
     }
 
     fn renew_lease(&self, state: &mut State) {
-        if let Some(clock) = state.lease.as_mut().and_then(|it| it.renewal(Instant::now())) {
+        if let Some(clock) = state.lease.as_mut().and_then(|it| it.renewal(boot_clock())) {
             self.signal(state, (Kind::Renewal, Service::Node, clock));
         }
     }
@@ -483,7 +486,11 @@ impl Connection {
     /// Gives and asks for signs of life, and closes the connection if they stop coming.
     pub fn tick(&self) {
         let mut state = self.state.lock();
-        if state.silent_ticks.is_none() && !state.waiters.is_empty() {
+        // A write must not be the first to find that the peer's machine has been switched off.
+        let takes_writes = matches!(self.traffic, Traffic::Fast | Traffic::Thread(_));
+        state.ticks += 1;
+        let is_ping_due = takes_writes && state.ticks.is_multiple_of(TICKS_BETWEEN_PINGS);
+        if state.silent_ticks.is_none() && (is_ping_due || !state.waiters.is_empty()) {
             self.signal(&mut state, (Kind::Ping, Service::Node, 0));
         } else if let Some(ticks) = &mut state.silent_ticks {
             *ticks += 1;
@@ -499,6 +506,7 @@ impl Connection {
         if state.silent_ticks > Some(SILENT_TICKS_UNTIL_DEAD) {
             drop(state);
             tracing::info!(peer = %self.peer, "closing a silent connection");
+            self.net.upgrade().inspect(|net| self.note_no_answer(net));
             self.close();
         }
     }
@@ -508,6 +516,14 @@ impl Connection {
         self.tell_clock(&mut self.state.lock());
         self.phase.send_replace(Phase::Open);
         net.0.connections.lock().push(self.clone());
+        net.0.unanswering.lock().remove(&self.peer);
+    }
+
+    /// Has the peer count as silent until a connection to it opens, if this is the one that says so.
+    pub fn note_no_answer(&self, net: &Shared) {
+        if self.traffic == Traffic::Fast {
+            net.unanswering.lock().insert(self.peer);
+        }
     }
 
     pub async fn closed(&self) {
@@ -593,10 +609,10 @@ impl Connection {
             Kind::Ping | Kind::Pong => return,
             Kind::Clock => {
                 let lease = &mut self.state.lock().lease;
-                return lease.iter_mut().for_each(|lease| lease.hear_clock(call, Instant::now()));
+                return lease.iter_mut().for_each(|lease| lease.hear_clock(call, boot_clock()));
             }
             Kind::Renewal => {
-                let hear = |lease: &mut Lease| lease.hear_renewal(call, Instant::now());
+                let hear = |lease: &mut Lease| lease.hear_renewal(call, boot_clock());
                 if !self.state.lock().lease.as_mut().is_none_or(hear) {
                     tracing::warn!(peer = %self.peer, "closing a connection, as a steady clock jumped");
                     self.close();

@@ -74,14 +74,24 @@ pub(crate) async fn connect(net: Net, connection: Arc<Connection>) {
         }
         Err(error) => {
             tracing::debug!(peer = %connection.peer, %error, "can't connect");
-            if error.kind() == io::ErrorKind::ConnectionRefused {
-                let _ = net.0.stopped.send(connection.next_hop());
+            match error.kind() {
+                // A firewall may refuse new connections while it lets the open ones be.
+                io::ErrorKind::ConnectionRefused if !is_answering(&net, connection.next_hop()) => {
+                    let _ = net.0.stopped.send(connection.next_hop());
+                }
+                io::ErrorKind::TimedOut => connection.note_no_answer(&net.0),
+                _ => {}
             }
             connection.close();
             sleep(REDIAL_PAUSE).await;
         }
     }
     forget(&net, &connection);
+}
+
+fn is_answering(net: &Net, peer: NodeId) -> bool {
+    let connections = net.0.connections.lock().clone();
+    connections.iter().any(|it| it.next_hop() == peer && it.is_open() && !it.is_silent(net))
 }
 
 /// Makes way for a new connection once a socket opens, and closes this one when its calls have ended.
@@ -251,7 +261,7 @@ pub(crate) async fn adopt_tunnel(net: Net, stream: DuplexStream) {
 
 /// Runs an accepted connection. If it `may_send`, it does so unless there is one already.
 async fn adopt(net: Net, stream: impl Stream, meter: Option<Meter>, may_send: bool) {
-    let began = tokio::time::Instant::now();
+    let began = crate::boot_clock();
     let welcomed = timeout(HANDSHAKE_TIME, welcome(&net, stream)).await;
     let (greeting, greeted) = match welcomed.unwrap_or_else(|e| Err(e.into())) {
         Ok(welcomed) => welcomed,

@@ -117,7 +117,7 @@ impl Responder {
             Caller::Local(waiter, _) => {
                 Some(Instant::now() + LEASE).filter(|_| !waiter.is_closed())
             }
-            Caller::Remote(connection, _, call) => connection.lease_ends(*call).map(Into::into),
+            Caller::Remote(connection, _, call) => connection.lease_ends(*call),
             Caller::Part(whole, _) => whole.responder.lease_ends(),
         }
     }

@@ -7,7 +7,6 @@
 
 use crate::upkeep::TICK;
 use std::time::Duration;
-use tokio::time::Instant;
 
 pub const LEASE: Duration = Duration::from_secs(3);
 /// This long after a caller has stopped waiting, its lease has run out.
@@ -18,42 +17,43 @@ const DRIFT: u32 = 1000;
 const MOST_AHEAD: Duration = Duration::from_millis(100);
 const TELL_CLOCK_EVERY: Duration = Duration::from_secs(30);
 
-/// One connection's, in both directions. Clocks are read in milliseconds.
+/// One connection's, in both directions. Its times are of the [`boot_clock`](crate::boot_clock), and peers
+/// are told them in milliseconds.
 pub(crate) struct Lease {
     /// Our clock's zero, from before the peer could send a call.
-    zero: Instant,
+    zero: Duration,
     /// A reading of the peer's clock, and when it arrived.
-    peers_clock: Option<(Duration, Instant)>,
-    renewed: Option<Instant>,
-    told_clock: Option<Instant>,
+    peers_clock: Option<(Duration, Duration)>,
+    renewed: Option<Duration>,
+    told_clock: Option<Duration>,
     /// The peer was still waiting for its calls at this time.
-    peer_waited: Instant,
+    peer_waited: Duration,
 }
 
 impl Lease {
-    pub fn new(zero: Instant) -> Self {
+    pub fn new(zero: Duration) -> Self {
         Self { zero, peers_clock: None, renewed: None, told_clock: None, peer_waited: zero }
     }
 
     /// When the peer's calls may no longer take effect.
-    pub fn ends(&self) -> Instant {
+    pub fn ends(&self) -> Duration {
         self.peer_waited + LEASE
     }
 
     /// Our clock, if it is time to tell it.
-    pub fn clock_to_tell(&mut self, now: Instant) -> Option<u64> {
+    pub fn clock_to_tell(&mut self, now: Duration) -> Option<u64> {
         self.told_clock.is_none_or(|told| now - told > TELL_CLOCK_EVERY).then_some(())?;
         self.told_clock = Some(now);
         Some((now - self.zero).as_millis() as u64)
     }
 
-    pub fn hear_clock(&mut self, reading: u64, now: Instant) {
+    pub fn hear_clock(&mut self, reading: u64, now: Duration) {
         let known = self.least_peers_clock(now).unwrap_or_default();
         self.peers_clock = Some((known.max(Duration::from_millis(reading)), now));
     }
 
     /// A renewal, unless the last one is fresh.
-    pub fn renewal(&mut self, now: Instant) -> Option<u64> {
+    pub fn renewal(&mut self, now: Duration) -> Option<u64> {
         let reading = self.least_peers_clock(now)?;
         self.renewed.is_none_or(|renewed| now - renewed >= TICK / 2).then_some(())?;
         self.renewed = Some(now);
@@ -62,7 +62,7 @@ impl Lease {
 
     /// Returns whether the peer's idea of our clock can still be trusted.
     #[must_use]
-    pub fn hear_renewal(&mut self, reading: u64, now: Instant) -> bool {
+    pub fn hear_renewal(&mut self, reading: u64, now: Duration) -> bool {
         let (reading, clock) = (Duration::from_millis(reading), now - self.zero);
         if reading + LEASE / 3 < clock {
             // The last reading that it got may have been held up.
@@ -75,7 +75,7 @@ impl Lease {
         is_sound
     }
 
-    fn least_peers_clock(&self, now: Instant) -> Option<Duration> {
+    fn least_peers_clock(&self, now: Duration) -> Option<Duration> {
         let (reading, heard) = self.peers_clock?;
         Some(reading + (now - heard) - (now - heard) / DRIFT)
     }
@@ -87,8 +87,7 @@ mod tests {
 
     #[test]
     fn a_renewal_counts_from_when_it_was_sent_however_late_it_comes() {
-        let start = Instant::now();
-        let at = |seconds| start + Duration::from_secs(seconds);
+        let at = Duration::from_secs;
         let (mut caller, mut callee) = (Lease::new(at(0)), Lease::new(at(5)));
         caller.hear_clock(callee.clock_to_tell(at(6)).unwrap(), at(7));
         let renewal = caller.renewal(at(100)).unwrap();

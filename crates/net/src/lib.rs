@@ -6,6 +6,7 @@
 
 pub mod addresses;
 mod answering;
+mod boot_clock;
 mod carrying;
 mod certificates;
 pub mod client_files;
@@ -34,8 +35,8 @@ mod tunnels;
 mod upkeep;
 mod versions;
 
+pub use boot_clock::{boot_clock, sleep_until_boot_clock};
 pub use certificates::Certificates;
-pub use clock::boot_clock;
 pub use files::{FileKind, make_folder, read_what_is_left, write_file};
 pub use frame::Service;
 pub use incoming::{Incoming, Responder};
@@ -49,7 +50,7 @@ use bytes::Bytes;
 use connection::{Connection, Pending, Unsent};
 use frame::{Kind, Traffic};
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Serialize, de::DeserializeOwned};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
@@ -110,6 +111,8 @@ struct Shared {
     outgoing: RwLock<FxHashMap<(NodeId, Traffic), Arc<Connection>>>,
     /// Every live connection. When two nodes dial each other at once, there are two for a kind of traffic.
     connections: Mutex<Vec<Arc<Connection>>>,
+    /// The peers whose last connection or dial has had no answer.
+    unanswering: Mutex<FxHashSet<NodeId>>,
     stopped: broadcast::Sender<NodeId>,
     backlogged: broadcast::Sender<NodeId>,
     erased: Arc<Erased>,
@@ -145,6 +148,7 @@ impl Net {
             ports: watch::Sender::default(),
             outgoing: RwLock::default(),
             connections: Mutex::default(),
+            unanswering: Mutex::default(),
             stopped: broadcast::Sender::new(STOPPED_QUEUE),
             backlogged: broadcast::Sender::new(STOPPED_QUEUE),
             erased: Arc::default(),
@@ -225,12 +229,17 @@ impl Net {
         self.0.outgoing.read().get(&way).map_or(Duration::ZERO, |connection| connection.silence())
     }
 
-    /// Whether that is for longer than a live node would take.
+    /// Whether that is for longer than a live node would take. It stays so while the node is dialled again.
     pub fn is_silent(&self, node: NodeId) -> bool {
-        self.existing(node, self.way_to(node, Service::Group)).is_some_and(|it| it.is_silent(self))
+        let way = self.way_to(node, Service::Group);
+        match self.existing(node, way).filter(|it| it.is_open()) {
+            Some(connection) => connection.is_silent(self),
+            None => way == Traffic::Fast && self.0.unanswering.lock().contains(&node),
+        }
     }
 
-    /// Names a peer each time that its machine says that nothing listens on its port.
+    /// Names a peer each time that its machine says that nothing listens on its port, unless it still
+    /// answers on an open connection.
     pub fn stopped_peers(&self) -> broadcast::Receiver<NodeId> {
         self.0.stopped.subscribe()
     }
@@ -392,7 +401,7 @@ impl Net {
         }
         let mut outgoing = self.0.outgoing.write();
         let connection = outgoing.entry((peer, traffic)).or_insert_with(|| {
-            let connection = Connection::new(self, peer, traffic, tokio::time::Instant::now());
+            let connection = Connection::new(self, peer, traffic, boot_clock());
             self.0.runtime.spawn(dial::connect(self.clone(), connection.clone()));
             connection
         });

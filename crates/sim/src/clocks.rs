@@ -27,7 +27,7 @@ impl World {
                 time.0 += pick(&mut world.rng, errors);
                 clocks.hear(voter, asked, world.now, time);
             }
-            let median = clocks.median(&VOTERS, world.now, world.wall_clock(process.node));
+            let median = clocks.measure(&VOTERS, world.now, world.wall_clock(process.node));
             world.with_loops(process.node, |core| core.set_cluster_time(median));
             world.after_in(process, ms(1000), move |it| it.keep_measuring_time(process, clocks));
         });

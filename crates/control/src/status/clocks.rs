@@ -8,16 +8,19 @@ use tidewater_model::limits::CLOCK_SKEW;
 impl Findings<'_> {
     pub(super) fn check_clocks(&mut self) {
         for (node, checkup) in &self.checkups {
-            let error = checkup.clock.unwrap_or_default().own_clock_is_out_by;
+            let clock = checkup.clock.unwrap_or_default();
+            let error = clock.own_clock_is_out_by;
             let Some(node) = self.config.node(*node).filter(|_| error > CLOCK_SKEW) else {
                 continue;
             };
+            let time = if clock.is_doubting() { "its own clock" } else { "the cluster's time" };
             let (name, error) = (&node.name, in_words(error));
             self.warnings.push(Problem {
                 what: format!("the clock of {name} is about {error} from the cluster's time"),
-                remedy: "set it, or the catalog's members' if theirs are wrong. Meanwhile, its \
-                         commits are dated by the cluster's time"
-                    .into(),
+                remedy: format!(
+                    "set it, or the catalog's members' if theirs are wrong. Meanwhile, its commits \
+                     are dated by {time}"
+                ),
             });
         }
     }

@@ -122,6 +122,14 @@ impl Trying {
         Box::pin(async move { prepared.ask(&databases, request, tried).await })
     }
 
+    pub fn is_forwarded(&self, databases: &Databases) -> bool {
+        self.aim.leader != databases.router.net().me()
+    }
+
+    pub fn may_write(&self) -> bool {
+        tidewater_catalog::request_may_write(&self.request)
+    }
+
     pub fn note_time(&self, databases: &Databases) {
         databases.note_time(Some(&self.prepared.call.target.name), &self.request, self.began);
     }

@@ -18,7 +18,9 @@ use tidewater_catalog::{Timeouts, TriedReply};
 use tidewater_model::home::{GroupReply, Refusal, is_overloaded};
 use tidewater_model::sql::{SqlReply, rows_in};
 use tidewater_model::{Code, Error, Result};
-use tidewater_net::{CallError, LARGE_REPLY_BYTES};
+use tidewater_net::{
+    CallError, LARGE_REPLY_BYTES, LEASE_HAS_ENDED, boot_clock, sleep_until_boot_clock,
+};
 use tidewater_reactor::{FrontCall, HomeCall, Outcome, Ticket};
 use tidewater_threads::workers::{self, Priority};
 use tokio::runtime::Handle;
@@ -44,6 +46,10 @@ struct Waiting {
     caller: Option<Caller>,
     /// Its client wants it stopped, so it gets no other try.
     is_called_off: bool,
+    /// And its client will read the reply.
+    is_cancelled: bool,
+    /// It is known to write nothing.
+    only_reads: bool,
     state: State,
 }
 
@@ -95,7 +101,14 @@ impl Turn<'_> {
             }
         };
         let caller = Some(Caller { slot: self.slot, id });
-        calls.waiting.insert(Waiting { ticket, caller, is_called_off: false, state });
+        calls.waiting.insert(Waiting {
+            ticket,
+            caller,
+            is_called_off: false,
+            is_cancelled: false,
+            only_reads: false,
+            state,
+        });
         Started::Waiting(ticket)
     }
 }
@@ -148,6 +161,7 @@ impl Calls {
         self.find(ticket).filter(|waiting| matches!(waiting.state, State::AtHome(_)))?;
         let waiting = self.waiting.remove(place_of(ticket));
         let State::AtHome(trying) = waiting.state else { unreachable!("it was just seen to be") };
+        let only_reads = || !trying.may_write();
         let reply = match (outcome, waiting.caller) {
             (Outcome::Answered(Ok(GroupReply::Sql(reply))), Some(_))
                 if reply.bytes() >= LARGE_REPLY_BYTES && !waiting.is_called_off =>
@@ -163,16 +177,48 @@ impl Calls {
                 let reply = trying.fail(&self.door.databases, error);
                 return Some((caller?, reply));
             }
-            _ if waiting.is_called_off => {
+            (outcome, _) if waiting.is_called_off => {
                 trying.note_time(&self.door.databases);
-                return Some((waiting.caller?, Err(called_off())));
+                let may_land = matches!(outcome, Outcome::Unknown | Outcome::Later(_))
+                    && trying.is_forwarded(&self.door.databases)
+                    && !only_reads();
+                let (caller, error) = (waiting.caller?, called_off());
+                return match waiting.is_cancelled && may_land {
+                    true => self.fail_after_lease(ticket, caller, error),
+                    false => Some((caller, Err(error))),
+                };
             }
             (Outcome::NotSent, _) => None,
             (outcome, _) => Some(reply_of(outcome).boxed()),
         };
+        let only_reads = only_reads();
         let state = self.spawn(ticket, trying.go_on(self.door.databases.clone(), reply));
-        let place = self.waiting.insert(Waiting { state, ..waiting });
-        assert_eq!(place, place_of(ticket), "the place that was freed last is filled first");
+        self.put_back(Waiting { state, only_reads, ..waiting });
+        None
+    }
+
+    fn put_back(&mut self, waiting: Waiting) {
+        let place = place_of(waiting.ticket);
+        assert_eq!(
+            self.waiting.insert(waiting),
+            place,
+            "the place that was freed last is filled first"
+        );
+    }
+
+    /// For a write that another node may still apply. Its client must not hear of the doubt until that
+    /// node no longer may, since it will read to find out.
+    fn fail_after_lease(
+        &mut self,
+        ticket: Ticket,
+        caller: Caller,
+        error: Error,
+    ) -> Option<(Caller, Result<Reply>)> {
+        let lease = sleep_until_boot_clock(boot_clock() + LEASE_HAS_ENDED);
+        let (state, caller) =
+            (self.spawn(ticket, lease.map(|()| Err(error)).boxed()), Some(caller));
+        let (is_called_off, is_cancelled, only_reads) = (true, false, false);
+        self.put_back(Waiting { ticket, caller, is_called_off, is_cancelled, only_reads, state });
         None
     }
 
@@ -182,10 +228,23 @@ impl Calls {
         ticket: Ticket,
         reply: Result<Reply>,
     ) -> Option<(Caller, Result<Reply>)> {
-        Some((self.waiting.remove(place_of(ticket)).caller?, reply))
+        let Waiting { caller, is_cancelled, only_reads, .. } =
+            self.waiting.remove(place_of(ticket));
+        match reply {
+            Err(error) if is_cancelled && !only_reads && error.code == Code::OutcomeUnknown => {
+                self.fail_after_lease(ticket, caller?, error)
+            }
+            reply => Some((caller?, reply)),
+        }
     }
 
-    /// Stops a request if it can. It still gets a reply.
+    /// Stops a request if it can. Its reply comes once it has been applied, or never will be.
+    pub fn cancel(&mut self, ticket: Ticket) {
+        self.find(ticket).into_iter().for_each(|it| it.is_cancelled |= !it.is_called_off);
+        self.call_off(ticket);
+    }
+
+    /// Stops a request if it can, for a client that won't read the reply which it still gets.
     pub fn call_off(&mut self, ticket: Ticket) {
         let Some(waiting) = self.find(ticket).filter(|it| !it.is_called_off) else { return };
         waiting.is_called_off = true;

@@ -155,7 +155,7 @@ impl Direct {
             FromClient::Sql { slot, text } => return self.slots.fill_statement(slot, text),
             FromClient::Cancel { id } => {
                 let ticket = self.requests.get(&id).and_then(|request| request.ticket);
-                ticket.into_iter().for_each(|ticket| turn.calls.call_off(ticket));
+                ticket.into_iter().for_each(|ticket| turn.calls.cancel(ticket));
                 return Ok(());
             }
             FromClient::Post { head, body } => (head, Whole::Json(body)),

@@ -1,6 +1,7 @@
 //! The cases in `tests/cases/homes`.
 
 cases! {
+    wrong_cancelled_write_commits_after_the_read_that_its_error_advises,
     loss_mixed_transactions_differ_from_their_replay,
     loss_whole_leftover_of_alembic_lets_a_parent_be_dropped,
     loss_write_after_a_read_only_transaction_brings_old_pages_back,
