@@ -3,11 +3,11 @@
 import itertools
 import sqlite3
 import ssl
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Self
 
 from .session import Session
-from .sql import Kind, kind_of, statements
+from .sql import Kind, changes_rows, kind_of, statements, switch_in
 from .transport import Transport
 from .values import Json, Parameters, decode, statement
 
@@ -23,6 +23,15 @@ class Connection:
     to repeat is repeated for `retry_for` seconds.
     """
 
+    # A setting of `sqlite3` that this driver lacks, such as `row_factory`, must not be ignored.
+    __slots__ = (
+        "__weakref__",
+        "_autocommit",
+        "_is_implicit",
+        "_open_session",
+        "_sqlite3_would_be_open",
+    )
+
     def __init__(
         self,
         url: str,
@@ -32,7 +41,11 @@ class Connection:
         retry_for: float = 30,
         ssl_context: ssl.SSLContext | None = None,
     ) -> None:
-        self.autocommit = autocommit
+        self._autocommit = autocommit
+        # Whether the driver began the open transaction, and not the program.
+        self._is_implicit = False
+        # `sqlite3` begins no transaction for DDL, and commits before a script.
+        self._sqlite3_would_be_open = False
         self._open_session: Session | None = Session(Transport(url, token, retry_for, ssl_context))
 
     @property
@@ -44,6 +57,30 @@ class Connection:
     @property
     def in_transaction(self) -> bool:
         return self._session.in_transaction
+
+    @property
+    def autocommit(self) -> bool:
+        """Turning it on commits the open transaction, as in `sqlite3`."""
+        return self._autocommit
+
+    @autocommit.setter
+    def autocommit(self, is_on: bool) -> None:
+        if is_on not in (True, False):
+            raise ValueError("autocommit must be True or False")
+        if is_on and self.in_transaction:
+            self.commit()
+        self._autocommit = bool(is_on)
+
+    @property
+    def isolation_level(self) -> str | None:
+        """The older name of `sqlite3` for the same setting. Every transaction is immediate."""
+        return None if self._autocommit else "IMMEDIATE"
+
+    @isolation_level.setter
+    def isolation_level(self, level: str | None) -> None:
+        if level is not None and level.upper() not in ("", "DEFERRED", "IMMEDIATE", "EXCLUSIVE"):
+            raise ValueError("isolation_level must be None, '', DEFERRED, IMMEDIATE or EXCLUSIVE")
+        self.autocommit = level is None
 
     def cursor(self) -> "Cursor":
         return Cursor(self)
@@ -70,6 +107,8 @@ class Connection:
             session.close()
 
     def __enter__(self) -> Self:
+        if not self.in_transaction:
+            self.rollback()  # An earlier block's commit in doubt is no part of this one.
         return self
 
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
@@ -77,34 +116,62 @@ class Connection:
             if error_type is None:
                 self.commit()
         finally:
-            self.rollback()
+            self._session.release()
 
     def _run(self, kind: Kind, batch: Iterable[Json], *, autocommit: bool) -> list[Json]:
         session = self._session
         if kind is Kind.ROLLBACK:
             session.rollback()
             return []
-        session.check()
         if kind is Kind.COMMIT:
             session.commit()
-        if kind in (Kind.COMMIT, Kind.EMPTY):
             return []
-        session.has_pragmas |= kind is Kind.PRAGMA
-        if kind is Kind.SAVEPOINT and autocommit and not session.in_transaction:
-            raise sqlite3.OperationalError("a savepoint needs a transaction: send BEGIN first")
+        session.check()
+        if kind is Kind.EMPTY:
+            return []
+        if not session.in_transaction:
+            if kind is Kind.SAVEPOINT and autocommit:
+                raise sqlite3.OperationalError("a savepoint needs a transaction: send BEGIN first")
+            self._sqlite3_would_be_open = False
+            self._is_implicit = kind is not Kind.BEGIN
+        self._sqlite3_would_be_open |= kind in (Kind.BEGIN, Kind.SAVEPOINT)
+        if kind is Kind.PRAGMA:
+            batch = map(self._unless_ignored, batch)
         begins = kind in (Kind.WRITE, Kind.SAVEPOINT) and not autocommit
-        begin = statement("BEGIN IMMEDIATE") if begins else None
-        return session.run(batch, begin=begin, writes=kind in (Kind.WRITE, Kind.VACUUM))
+        return session.run(kind, batch, begin=statement("BEGIN IMMEDIATE") if begins else None)
+
+    def _unless_ignored(self, pragma: Json) -> Json:
+        """SQLite ignores a change of `foreign_keys` in a transaction. That is left to it only where
+        `sqlite3` would have one too, and where a program can't then lose rows by surprise."""
+        are_on = self._session.memory.switches["foreign_keys"]
+        if self.in_transaction and switch_in(pragma["sql"]) == ("foreign_keys", not are_on):
+            if not self._sqlite3_would_be_open or (are_on and self._is_implicit):
+                raise sqlite3.OperationalError(
+                    "foreign keys can't be turned on or off in a transaction, and any write or DDL "
+                    "begins one: call commit() first"
+                )
+        return pragma
 
 
 class Cursor:
+    __slots__ = (
+        "__weakref__",
+        "_is_closed",
+        "_rows",
+        "arraysize",
+        "connection",
+        "description",
+        "lastrowid",
+        "rowcount",
+    )
+
     def __init__(self, connection: Connection) -> None:
         self.connection = connection
         self.arraysize = 1
         self.description: tuple[Column, ...] | None = None
         self.rowcount = -1
         self.lastrowid: int | None = None
-        self._rows: Iterator[list[Json]] = iter(())
+        self._rows: Iterator[Row] = iter(())
         self._is_closed = False
 
     def execute(self, sql: str, parameters: Parameters = ()) -> Self:
@@ -117,14 +184,17 @@ class Cursor:
         if kind in (Kind.COMMIT, Kind.ROLLBACK) and len(statements(sql)) > 1:
             raise sqlite3.ProgrammingError("this text has several statements: use executescript()")
         batch = (statement(sql, each) for each in parameters)
-        results = self.connection._run(kind, batch, autocommit=self.connection.autocommit)
+        connection = self.connection
+        results = connection._run(kind, batch, autocommit=connection.autocommit)
+        connection._sqlite3_would_be_open |= changes_rows(sql) and not connection.autocommit
         if kind is Kind.WRITE:
             self.rowcount = sum(result["affected_row_count"] for result in results)
         if results:
             last = results[-1]
             columns = [(it["name"], None, None, None, None, None, None) for it in last["cols"]]
             self.description = tuple(columns) or None
-            self._rows = itertools.chain.from_iterable(result["rows"] for result in results)
+            rows = itertools.chain.from_iterable(result["rows"] for result in results)
+            self._rows = map(self._row_reader(last["cols"]), rows)
             if kind is Kind.WRITE and last["last_insert_rowid"] is not None:
                 self.lastrowid = int(last["last_insert_rowid"])
         return self
@@ -138,12 +208,13 @@ class Cursor:
         self._reset()
         self.connection._session.check()
         is_callers = self.connection.in_transaction
+        self.connection._sqlite3_would_be_open = False
         try:
             for kind, group in itertools.groupby(statements(script), kind_of):
                 self.connection._run(kind, map(statement, group), autocommit=True)
         except BaseException:
             if not is_callers:
-                self.connection.rollback()
+                self.connection._session.release()
             raise
         return self
 
@@ -161,7 +232,7 @@ class Cursor:
 
     def __next__(self) -> Row:
         self._check()
-        return tuple(map(decode, next(self._rows)))
+        return next(self._rows)
 
     def setinputsizes(self, sizes: object) -> None:
         """Does nothing, as DB-API allows."""
@@ -171,6 +242,9 @@ class Cursor:
 
     def close(self) -> None:
         self._is_closed, self._rows = True, iter(())
+
+    def _row_reader(self, columns: list[Json]) -> Callable[[list[Json]], Row]:
+        return lambda cells: tuple(map(decode, cells))
 
     def _check(self) -> None:
         if self._is_closed:

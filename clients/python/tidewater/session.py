@@ -3,122 +3,203 @@
 The server names an open transaction by a baton, which each reply replaces. If a request within a
 transaction gets no reply, or the server ends the transaction, the transaction is lost. Every
 statement and `commit()` then raises until `rollback()`, so no later block can commit half of it.
+
+A `COMMIT` that got no reply is not lost but in doubt, and the next `commit()` sends it again.
 """
 
-import contextlib
-import json
+import os
 import sqlite3
-from collections.abc import Iterable, Iterator
+import time
+from collections.abc import Iterable
 
-from .errors import error_of
-from .transport import Effect, Transport, first_error
+from .errors import OutcomeUnknownError, error_of
+from .memory import Memory, reads_counters
+from .pipeline import LOCK_PROBE, Reply, batches, body, chain
+from .sql import Kind, tokens
+from .transport import Request, Transport, pauses
 from .values import Json
+from .verdict import UNKNOWN, Effect
 
-# A request may have 32 MiB. Smaller ones also stay well within its limit of time.
-_BATCH_BYTES = 1 << 20
 _NEEDS_ROLLBACK = "call rollback(), and run the transaction again"
+# The server refuses with these a baton of a database that is gone, or of another version of itself.
+_OF_BATON = ("BAD_REQUEST", "FORBIDDEN", "NOT_FOUND")
 
 
 class Session:
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
+        self.memory = Memory()
         self._baton: str | None = None
         self._lost: str | None = None
-        # Outside a transaction a baton only carries pragmas, so most sessions need none.
-        self._idle_baton: str | None = None
-        self.has_pragmas = False
+        self._commit_in_doubt: Request | None = None
+        self._holds_lock = False
+        self._process = os.getpid()
 
     @property
     def in_transaction(self) -> bool:
         return self._baton is not None or self._lost is not None
 
     def check(self) -> None:
+        """Raises unless a statement may be sent."""
+        self._notice_fork()
+        if self._commit_in_doubt and self.in_transaction:
+            advice = "call commit() again to find out, or rollback() to stop asking"
+            raise error_of(UNKNOWN, f"this transaction may have committed: {advice}")
+        self._commit_in_doubt = None
         if self._lost is not None:
             raise error_of("CONFLICT", f"{_NEEDS_ROLLBACK}. It ended because {self._lost}")
 
-    def run(self, statements: Iterable[Json], *, begin: Json | None, writes: bool) -> list[Json]:
+    def run(self, kind: Kind, statements: Iterable[Json], *, begin: Json | None) -> list[Json]:
         """Runs `begin` if it is given and needed, and then the statements until one fails."""
-        results = []
-        for batch in _batches(statements):
-            if self.in_transaction:
-                results += self._send(_chain(batch), Effect.STEP)
-            elif begin:
-                results += self._send(_chain([begin, *batch]), Effect.NONE)[1:]
-            elif writes:
-                results += self._send(_chain(batch), Effect.WRITE, close=True)
-            else:
-                results += self._send(_chain(batch), Effect.NONE)
+        results: list[Json] = []
+        for batch in batches(statements, lambda: self.in_transaction):
+            deadline, waits = time.monotonic() + self._transport.retry_for, pauses()
+            while True:
+                done, error = self._run_batch(kind, batch, begin)
+                results, batch = results + done, batch[len(done) :]
+                # That refusal leaves a transaction as it was. The transport repeats lone writes.
+                is_early = error and error["code"] == "BUFFER_FULL" and self._baton
+                if not is_early or time.monotonic() >= deadline:
+                    break
+                time.sleep(next(waits))
+            if error:
+                # Only a request that commits can leave anything in doubt.
+                is_moot = error["code"] == UNKNOWN and (self.in_transaction or not kind.writes)
+                raise error_of("UNAVAILABLE" if is_moot else error["code"], error["message"])
         return results
 
     def commit(self) -> None:
-        if not self.in_transaction:
-            return
-        # A key can't cover a request that leaves a transaction open, as a failed COMMIT may.
-        undo = {"stmt": {"sql": "ROLLBACK"}, "condition": {"type": "error", "step": 0}}
-        self._send([{"stmt": {"sql": "COMMIT"}}, undo], Effect.COMMIT)
+        self._notice_fork()
+        request, self._commit_in_doubt = self._commit_in_doubt, None
+        if request is None:
+            self.check()
+            if not self.in_transaction:
+                return
+            # A key can't cover a request that leaves a transaction open, as a failed COMMIT may.
+            undo = {"stmt": {"sql": "ROLLBACK"}, "condition": {"type": "error", "step": 0}}
+            request = Request(body(self._baton, [{"stmt": {"sql": "COMMIT"}}, undo]), Effect.COMMIT)
+        try:
+            reply = Reply(self._transport.send(request))
+            if reply.error:
+                self._take(reply)
+                raise error_of(reply.error["code"], reply.error["message"])
+        except BaseException as failure:
+            self._lost = f"its COMMIT failed: {failure!r}"
+            if request.is_in_doubt or isinstance(failure, OutcomeUnknownError):
+                self._commit_in_doubt = request
+            raise
+        self._lost = None
+        self._take(reply)
 
     def rollback(self) -> None:
+        self.release()
+        self._commit_in_doubt = None
+
+    def release(self) -> None:
+        """Ends the transaction. Until the next statement, `commit()` still settles one in doubt."""
+        self._notice_fork()
         baton, self._baton, self._lost = self._baton, None, None
         if baton is None:
             return
         # This only frees the lock sooner. Without its baton, nobody can commit the transaction.
-        with contextlib.suppress(sqlite3.Error):
-            body = _body(baton, _chain([{"sql": "ROLLBACK"}]), close=False)
-            reply = self._transport.send(body, Effect.STEP, retry=False)
-            if self.has_pragmas and not first_error(reply):
-                self._idle_baton = reply["baton"]
+        reply = None
+        try:
+            if answer := self._transport.send_once(body(baton, chain([{"sql": "ROLLBACK"}]))):
+                reply = Reply(answer)
+        finally:
+            if reply and not reply.is_open:
+                self.memory.baton = reply.baton
+            else:
+                self.memory.forget_baton()
 
     def close(self) -> None:
-        self.rollback()
-        self._transport.close()
-
-    def _send(self, steps: list[Json], effect: Effect, *, close: bool = False) -> list[Json]:
-        self.check()
-        was_open = self.in_transaction
-        body = _body(self._baton or self._idle_baton, steps, close=close)
         try:
-            reply = self._transport.send(body, effect)
+            self.rollback()
+        finally:
+            self._transport.close()
+
+    def _notice_fork(self) -> None:
+        """The transaction stays the parent's, so the child can neither add to it nor end it."""
+        if self._process == os.getpid():
+            return
+        self._process, self._commit_in_doubt = os.getpid(), None
+        if self.in_transaction:
+            self._baton, self._lost = (
+                None,
+                "it belongs to the process that this one was forked from",
+            )
+            self.memory.forget_baton()
+
+    def _run_batch(
+        self, kind: Kind, batch: list[Json], begin: Json | None
+    ) -> tuple[list[Json], Json | None]:
+        """The results of the statements that succeeded, and the error of the one after them."""
+        self.check()
+        for sql in {statement["sql"] for statement in batch}:
+            self.memory.check(sql)
+        was_open = self.in_transaction
+        if was_open:
+            reply, skipped = self._continue(batch), 0
+        else:
+            effect = Effect.WRITE if kind.writes and not begin else Effect.NONE
+            reply, skipped = self._start([begin] if begin else [], batch, effect)
+            # A transaction that is READONLY makes nobody wait.
+            self._holds_lock = reply.is_open and (
+                kind is not Kind.BEGIN or "READONLY" not in map(str.upper, tokens(batch[0]["sql"]))
+            )
+        self._take(reply)
+        results = reply.results[skipped:]
+        for statement, result in zip(batch, results, strict=False):
+            is_pragma = kind is Kind.PRAGMA
+            self.memory.note(statement["sql"], result, is_pragma=is_pragma, in_transaction=was_open)
+        if reply.error and was_open and not reply.is_open:
+            self._lost = f"a statement failed: {reply.error['message']}"
+        return results, reply.error
+
+    def _continue(self, batch: list[Json]) -> Reply:
+        probe = LOCK_PROBE if self._holds_lock else None
+        request = Request(body(self._baton, chain(batch)), Effect.STEP, probe)
+        try:
+            return Reply(self._transport.send(request))
         except BaseException as failure:
-            if was_open:
-                self._lost = f"one of its requests failed: {failure!r}"
+            self._lost = f"one of its requests failed: {failure!r}"
             raise
-        # The reply to a request that was too large to read has only its error.
-        is_open = not close and not reply["results"][-1].get("response", {}).get("is_autocommit")
-        self._baton = reply["baton"] if is_open else None
-        if self.has_pragmas and not is_open and not close:
-            self._idle_baton = reply["baton"]
-        if error := first_error(reply):
-            if effect is Effect.COMMIT or (was_open and not is_open):
-                self._lost = f"a statement failed: {error['message']}"
-            # Only a request that commits can leave anything in doubt.
-            is_moot = error["code"] == "OUTCOME_UNKNOWN" and effect in (Effect.NONE, Effect.STEP)
-            raise error_of("UNAVAILABLE" if is_moot else error["code"], error["message"])
-        return list(reply["results"][0]["response"]["result"]["step_results"])
 
+    def _start(self, begin: list[Json], batch: list[Json], effect: Effect) -> tuple[Reply, int]:
+        """Sends statements outside a transaction. The number is of the steps that precede them."""
+        if self.memory.baton:
+            try:
+                return self._start_from(self.memory.baton, begin, batch, effect)
+            except sqlite3.OperationalError as refusal:
+                if refusal.sqlite_errorname not in _OF_BATON:
+                    raise
+                if any(reads_counters(statement["sql"]) for statement in batch):
+                    self.memory.forget_baton()
+                    raise
+            # If the baton was not the cause, this fails in the same way, and the baton stays.
+            started = self._start_from(None, begin, batch, effect)
+            self.memory.forget_baton()
+            return started
+        return self._start_from(None, begin, batch, effect)
 
-def _chain(statements: list[Json]) -> list[Json]:
-    """The steps of a batch that stops at its first error."""
-    return [
-        {"stmt": statement, "condition": {"type": "ok", "step": n - 1} if n else None}
-        for n, statement in enumerate(statements)
-    ]
+    def _start_from(
+        self, baton: str | None, begin: list[Json], batch: list[Json], effect: Effect
+    ) -> tuple[Reply, int]:
+        pragmas = self.memory.prelude(has_baton=baton is not None)
+        request = Request(body(baton, chain([*pragmas, *begin, *batch])), effect)
+        try:
+            reply = Reply(self._transport.send(request))
+        except BaseException:
+            if request.is_in_doubt:
+                self.memory.forget_counters()
+            raise
+        if len(reply.results) < len(pragmas) and baton is None:
+            reply.baton = None  # It lacks them.
+        return reply, len(pragmas) + len(begin)
 
-
-def _body(baton: str | None, steps: list[Json], *, close: bool) -> bytes:
-    # `replication_index` tells the server that this client keeps its baton after an error.
-    batch = {"type": "batch", "batch": {"steps": steps, "replication_index": None}}
-    requests = [batch, {"type": "close" if close else "get_autocommit"}]
-    return json.dumps({"baton": baton, "requests": requests}, ensure_ascii=False).encode()
-
-
-def _batches(statements: Iterable[Json]) -> Iterator[list[Json]]:
-    batch: list[Json] = []
-    size = 0
-    for statement in statements:
-        batch.append(statement)
-        size += len(json.dumps(statement))
-        if size >= _BATCH_BYTES:
-            yield batch
-            batch, size = [], 0
-    if batch:
-        yield batch
+    def _take(self, reply: Reply) -> None:
+        self._baton = reply.baton if reply.is_open else None
+        if reply.is_open:
+            self.memory.defers_keys = False
+        else:
+            self.memory.baton = reply.baton

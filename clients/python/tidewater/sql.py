@@ -1,6 +1,7 @@
 """Reads as much of a statement's text as the driver needs to keep track of transactions."""
 
 import enum
+import itertools
 import re
 import sqlite3
 from collections.abc import Iterator
@@ -24,6 +25,10 @@ class Kind(enum.Enum):
     BEGIN = enum.auto()
     COMMIT = enum.auto()
     ROLLBACK = enum.auto()
+
+    @property
+    def writes(self) -> bool:
+        return self in (Kind.WRITE, Kind.VACUUM)
 
 
 def tokens(sql: str) -> Iterator[str]:
@@ -55,6 +60,30 @@ def kind_of(sql: str) -> Kind:
         case "ROLLBACK" if "TO" not in words:
             return Kind.ROLLBACK
     return Kind.WRITE
+
+
+def changes_rows(sql: str) -> bool:
+    """Whether `sqlite3` begins a transaction for it. It begins none for DDL."""
+    first = next((token.upper() for token in tokens(sql) if token != ";"), None)
+    return first in ("INSERT", "REPLACE", "UPDATE", "DELETE")
+
+
+def switch_in(pragma: str) -> tuple[str, bool] | None:
+    """The name and the value that a pragma sets, if it sets one. The value is read as a boolean."""
+    words = [token.lower().strip("\"'`[]") for token in tokens(pragma) if token != ";"]
+    match words[3:] if words[2:3] == ["."] else words[1:]:
+        case [name, "=" | "(", "+", value, *_] | [name, "=" | "(", value, *_]:
+            number = re.match("0x([0-9a-f]+)|[0-9]+", value)
+            if number is None:
+                return name, value in ("on", "yes", "true")
+            return name, bool(int(number[1], 16) if number[1] else int(number[0]))
+    return None
+
+
+def functions_in(sql: str) -> set[str]:
+    """The names that an opening parenthesis follows."""
+    pairs = itertools.pairwise(tokens(sql))
+    return {name.lower().strip('"`[]') for name, after in pairs if after == "("}
 
 
 def _kind_after_with(words: Iterator[str]) -> Kind:

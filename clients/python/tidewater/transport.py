@@ -1,148 +1,162 @@
-"""Sends one request until its outcome is known, and never so that it could be applied twice."""
+"""Sends one request until its outcome is known, and never so that it could be applied twice.
 
-import enum
-import http.client
-import json
+A client can't tell a stalled edge from a slow statement. So a silent try stays open while the next
+is sent beside it, on a new connection, and the first answer counts.
+"""
+
 import random
-import selectors
-import sqlite3
 import ssl
 import time
-import urllib.parse
 import uuid
+from collections.abc import Iterator
+from dataclasses import dataclass, field
 
+from .address import Address
 from .errors import error_of
+from .lines import Line, Lines
 from .values import Json
+from .verdict import UNKNOWN, Effect, Failure, Outcome, first_error, may_repeat, settles
 
+# The wait before a second try. It doubles with each try that stays silent.
+_FIRST_PATIENCE_SECONDS = 5
+_LEAST_PATIENCE_SECONDS = 1
 # Longer than the server works on any request.
-_REPLY_SECONDS = 120
-_CONNECT_SECONDS = 10
+_LONGEST_TRY_SECONDS = 75
+# Longer than the server lets a request wait for the write lock.
+_PROBE_SECONDS = 12
 _LONGEST_PAUSE_SECONDS = 1.0
-_PASSING = {"NOT_HOME", "NOT_YET", "BUFFER_FULL", "UNAVAILABLE"}
-# The server may refuse a statement with these before it has looked up the request's key.
-_EARLY = {"BUFFER_FULL", "READ_ONLY", "SCHEMA_LOCKED"}
+_EMPTY_PIPELINE = b'{"requests": [{"type": "get_autocommit"}, {"type": "close"}]}'
+_SILENCE = Failure(UNKNOWN, "the server gave no reply in time")
 
 
-class Effect(enum.Enum):
-    """What a request can do, which decides whether it may be repeated after a lost reply."""
+@dataclass
+class Request:
+    """It can be sent again later, and then counts as the same request."""
 
-    NONE = enum.auto()
-    """It commits nothing, and continues no transaction."""
-    STEP = enum.auto()
-    """It continues a transaction. No key covers it, so it is not repeated if it may have run."""
-    WRITE = enum.auto()
-    """It commits by itself, and is repeated under one idempotency key."""
-    COMMIT = enum.auto()
-    """The same, for the end of a transaction."""
+    body: bytes
+    effect: Effect
+    lock_probe: bytes | None = None
+    """If its transaction holds the write lock, a request that succeeds once that is lost."""
+    key: str = field(default_factory=lambda: str(uuid.uuid4()))
+    open_tries: int = 0
+    """How many of its tries the server has not accounted for."""
 
-
-class _Failure(Exception):
-    def __init__(self, code: str, message: str) -> None:
-        super().__init__(message)
-        self.code = code
+    @property
+    def is_in_doubt(self) -> bool:
+        return self.effect.commits and self.open_tries > 0
 
 
 class Transport:
     def __init__(
         self, url: str, token: str | None, retry_for: float, context: ssl.SSLContext | None
     ) -> None:
-        parts = urllib.parse.urlsplit(url)
-        if parts.scheme not in ("http", "https") or not parts.hostname or parts.query:
-            raise sqlite3.InterfaceError("the URL must look like https://HOST/db/NAME/")
-        address = parts.netloc
-        self._http = (
-            http.client.HTTPSConnection(address, timeout=_CONNECT_SECONDS, context=context)
-            if parts.scheme == "https"
-            else http.client.HTTPConnection(address, timeout=_CONNECT_SECONDS)
-        )
-        self._path = urllib.parse.quote(parts.path.rstrip("/"), safe="/%:+") + "/v3/pipeline"
+        self._lines = Lines(Address(url), context)
         self._headers = {"Content-Type": "application/json", "User-Agent": "tidewater-python"}
         if token:
             self._headers["Authorization"] = f"Bearer {token.strip()}"
-        self._retry_for = retry_for
+        self.retry_for = retry_for
 
     def close(self) -> None:
-        self._http.close()
+        self._lines.close()
 
-    def send(self, body: bytes, effect: Effect, *, retry: bool = True) -> Json:
-        is_keyed = effect in (Effect.WRITE, Effect.COMMIT)
-        headers = self._headers | ({"Idempotency-Key": str(uuid.uuid4())} if is_keyed else {})
-        deadline = time.monotonic() + (self._retry_for if retry else 0)
-        may_be_applied, pause = False, 0.01
-        while True:
-            try:
-                reply = self._try(body, headers)
-                if may_be_applied:
-                    _refuse_early_errors(reply)
-                return reply
-            except _Failure as failure:
-                code, message = failure.code, str(failure)
-            is_unknown = code == "OUTCOME_UNKNOWN"
-            may_be_applied |= is_unknown and is_keyed
-            may_repeat = code in _PASSING or (is_unknown and effect is not Effect.STEP)
-            if not may_repeat or time.monotonic() >= deadline:
-                break
-            time.sleep(pause * (0.5 + random.random()))
-            pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
-        # A repeated COMMIT gets CONFLICT only if its transaction did not commit.
-        if may_be_applied and not (effect is Effect.COMMIT and code == "CONFLICT"):
+    def send(self, request: Request) -> Json:
+        try:
+            outcome = self._deliver(request)
+        finally:
+            self._lines.drop_waiting()
+        if settles(request.effect, outcome):
+            request.open_tries = 0
+        if not isinstance(outcome, Failure):
+            if not request.is_in_doubt:
+                return outcome
+            error = first_error(outcome) or {}
+            outcome = Failure(error["code"], error["message"])
+        if request.is_in_doubt:
             advice = "this write may have been applied, so check before you run it again"
-            raise error_of("OUTCOME_UNKNOWN", f"{advice}: {message}")
-        raise error_of("UNAVAILABLE" if is_unknown else code, message)
+            raise error_of(UNKNOWN, f"{advice}: {outcome.message}")
+        raise error_of("UNAVAILABLE" if outcome.code == UNKNOWN else outcome.code, outcome.message)
 
-    def _try(self, body: bytes, headers: dict[str, str]) -> Json:
+    def send_once(self, body: bytes) -> Json | None:
+        """For a request that nothing depends on, and that therefore gets one short try."""
         try:
-            self._connect()
-        except OSError as error:
-            self.close()
-            code = "TLS" if isinstance(error, ssl.SSLCertVerificationError) else "UNAVAILABLE"
-            raise _Failure(code, f"can't connect to {self._http.host}: {error}") from None
-        try:
-            self._http.request("POST", self._path, body, headers)
-            response = self._http.getresponse()
-            return _read(response.status, response.read())
-        except (OSError, http.client.HTTPException) as error:
-            self.close()
-            raise _Failure("OUTCOME_UNKNOWN", f"the connection broke: {error!r}") from None
-        except BaseException:
-            self.close()
-            raise
+            if isinstance(self._lines.ask(body, self._headers, _FIRST_PATIENCE_SECONDS), Failure):
+                return None
+            ended = self._lines.wait(time.monotonic() + _FIRST_PATIENCE_SECONDS)
+        finally:
+            self._lines.drop_waiting()
+        return None if ended is None or isinstance(ended[1], Failure) else ended[1]
 
-    def _connect(self) -> None:
-        if self._http.sock is not None:
-            # An idle socket is readable only if the other side has closed it.
-            with selectors.DefaultSelector() as selector:
-                selector.register(self._http.sock, selectors.EVENT_READ)
-                if not selector.select(0):
-                    return
-            self.close()
-        self._http.connect()
-        self._http.sock.settimeout(_REPLY_SECONDS)
+    def _deliver(self, request: Request) -> Outcome:
+        key = {"Idempotency-Key": request.key} if request.effect.commits else {}
+        deadline, waits = time.monotonic() + self.retry_for, pauses()
+        patience = min(max(self.retry_for / 2, _LEAST_PATIENCE_SECONDS), _FIRST_PATIENCE_SECONDS)
+        while True:
+            request.open_tries += 1
+            headway = max(patience, _FIRST_PATIENCE_SECONDS)
+            asked = self._lines.ask(request.body, self._headers | key, headway)
+            outcome: Outcome | None
+            if isinstance(asked, Failure):
+                outcome = asked
+            elif request.effect is Effect.STEP or time.monotonic() + patience >= deadline:
+                outcome = self._outwait(request)
+            elif (outcome := self._next(time.monotonic() + patience)) is None:
+                patience *= 2
+                continue
+            # Earlier tries may end during the pause before the next.
+            due = time.monotonic() + next(waits)
+            while outcome is not None:
+                request.open_tries -= not (isinstance(outcome, Failure) and outcome.code == UNKNOWN)
+                if not may_repeat(request.effect, outcome):
+                    return outcome
+                if time.monotonic() < deadline:
+                    outcome = self._next(due)
+                elif self._lines.waiting:
+                    outcome = self._outwait(request)
+                else:
+                    return outcome
+
+    def _next(self, until: float) -> Outcome | None:
+        ended = self._lines.wait(until)
+        return None if ended is None else ended[1]
+
+    def _outwait(self, request: Request) -> Outcome:
+        """Waits for the tries that are out, until a probe shows that no reply will come."""
+        end = time.monotonic() + _LONGEST_TRY_SECONDS
+        probe: Line | Failure | None = None
+        while time.monotonic() < end:
+            seconds = _PROBE_SECONDS if probe and request.lock_probe else _FIRST_PATIENCE_SECONDS
+            ended = self._lines.wait(min(time.monotonic() + seconds, end))
+            if ended is not None and ended[0] is not probe:
+                if isinstance(probe, Line):
+                    self._lines.drop(probe)
+                return ended[1]
+            if ended is not None:
+                if request.lock_probe and _is_success(ended[1]):
+                    break
+                probe = None
+            elif isinstance(probe, Line):
+                break
+            else:
+                body = request.lock_probe or _EMPTY_PIPELINE
+                probe = self._lines.ask(body, self._headers, _FIRST_PATIENCE_SECONDS)
+                if isinstance(probe, Failure) and probe.is_timeout:
+                    break
+        # A reply may have come while a probe was being sent.
+        if isinstance(probe, Line):
+            self._lines.drop(probe)
+        outcome = self._next(0)
+        if outcome is None:
+            self._lines.drop_waiting()
+        return outcome or _SILENCE
 
 
-def _read(status: int, body: bytes) -> Json:
-    """Only the server's own JSON proves anything: a proxy may give any status for a lost reply."""
-    try:
-        reply = json.loads(body)
-    except ValueError:
-        reply = None
-    match reply:
-        case {"results": list()} if status == 200:
-            return dict(reply)
-        case {"code": str(code), "message": str(message), "error": _}:
-            raise _Failure(code, message)
-    is_refusal = 300 <= status < 500 and status not in (408, 429, 499)
-    message = f"status {status} from something other than Tidewater: {body[:200]!r}"
-    raise _Failure("BAD_REQUEST" if is_refusal else "OUTCOME_UNKNOWN", message)
+def pauses() -> Iterator[float]:
+    """The seconds between the tries of one request."""
+    pause = 0.01
+    while True:
+        yield pause * (0.5 + random.random())
+        pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
 
 
-def _refuse_early_errors(reply: Json) -> None:
-    if (error := first_error(reply)) and error["code"] in _EARLY:
-        raise _Failure(error["code"], error["message"])
-
-
-def first_error(reply: Json) -> Json | None:
-    """The first error in the reply to a request that starts with a batch."""
-    batch = reply["results"][0]
-    errors = [batch["error"]] if "error" in batch else batch["response"]["result"]["step_errors"]
-    return next(filter(None, errors), None)
+def _is_success(outcome: Outcome) -> bool:
+    return not isinstance(outcome, Failure) and first_error(outcome) is None

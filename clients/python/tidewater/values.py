@@ -34,7 +34,8 @@ def _encode(value: object) -> Json:
         case float() if math.isnan(value):
             return {"type": "null"}  # SQLite stores NaN as NULL.
         case float() if math.isinf(value):
-            raise sqlite3.DataError("infinity can't be a parameter: write 9e999 in the SQL instead")
+            # JSON has no number for it.
+            return {"type": "float", "value": "Infinity" if value > 0 else "-Infinity"}
         case float():
             return {"type": "float", "value": value}
         case str():

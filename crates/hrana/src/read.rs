@@ -161,6 +161,13 @@ impl TaggedValue<'_> {
             (ValueKind::Integer, _) => return Err(INTEGER),
             (ValueKind::Float, Some(Scalar::Float(x))) => Value::Real(x),
             (ValueKind::Float, Some(Scalar::Integer(n))) => Value::Real(n as f64),
+            // JSON has no number for these.
+            (ValueKind::Float, Some(Scalar::Text(text))) if text == "Infinity" => {
+                Value::Real(f64::INFINITY)
+            }
+            (ValueKind::Float, Some(Scalar::Text(text))) if text == "-Infinity" => {
+                Value::Real(f64::NEG_INFINITY)
+            }
             (ValueKind::Float, _) => return Err("a float's `value` must be a number"),
             (ValueKind::Text, Some(Scalar::Text(text))) => Value::Text(text.into_owned().into()),
             (ValueKind::Text, _) => return Err("a text's `value` must be a string"),

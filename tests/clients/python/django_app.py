@@ -11,6 +11,7 @@ from django.conf import settings
 from django.core.management import call_command
 from django.db import IntegrityError, OperationalError, connection, migrations, models, transaction
 from django.db.migrations.state import ProjectState
+from django.utils import timezone
 
 database = {"ENGINE": "tidewater.django", "NAME": sys.argv[1], "PASSWORD": os.environ["TOKEN"]}
 installed = ["django.contrib.contenttypes", "django.contrib.auth"]
@@ -36,8 +37,7 @@ with pytest.raises(IntegrityError), transaction.atomic():
     groups.create(name="undone at the commit")
     ada.groups.add(404)
 groups.create(name="afterwards")
-with pytest.raises(OperationalError, match="no such function"):
-    users.filter(date_joined__month=1).count()
+assert users.filter(date_joined__date=timezone.localdate(ada.date_joined)).count() == 1
 
 
 def migrate(state: ProjectState, *operations: object) -> ProjectState:

@@ -78,6 +78,7 @@ def test_the_manuals_examples_run(db: Database, monkeypatch: pytest.MonkeyPatch)
 def test_cursors_answer_as_sqlite3_does(db: Database) -> None:
     def observe(cursor: Any) -> object:  # noqa: ANN401
         values = [None, True, -(2**63), 2**63 - 1, 1.0, 0.1 + 0.2, math.nan, "të\0xt", b"", b"\xff"]
+        values += [math.inf, -math.inf]
         seen = [cursor.executemany(INSERT, [[value] for value in values]).rowcount]
         seen += [cursor.execute(INSERT, ["last"]).lastrowid, cursor.description]
         cursor.execute("SELECT a, typeof(a) AS kind, 9e999, -9e999 FROM t")
@@ -104,7 +105,6 @@ def test_cursors_answer_as_sqlite3_does(db: Database) -> None:
         ("SELECT :a", {}, sqlite3.ProgrammingError),
         (INSERT, [object()], sqlite3.ProgrammingError),
         (INSERT, [2**63], sqlite3.DataError),
-        (INSERT, [math.inf], sqlite3.DataError),
         (INSERT, ["\ud83d"], UnicodeEncodeError),
         ("SELECT CAST(x'ff' AS TEXT)", [], sqlite3.OperationalError),
     ],
@@ -350,3 +350,12 @@ def test_django_migrates_and_commits_each_atomic_block_wholly_or_not_at_all(db: 
     assert db.values("SELECT name FROM auth_group ORDER BY id") == ["100%", "kept", "afterwards"]
     assert db.values("SELECT count(*) FROM auth_user_groups") == [1]
     assert db.values("SELECT name FROM sqlite_schema WHERE name LIKE 'shop%'") == ["shop_price"]
+
+
+@pytest.mark.parametrize("stored_in", ["UTC", "Europe/Berlin"])
+def test_djangos_dates_are_those_of_its_own_backend(db: Database, stored_in: str) -> None:
+    variables = {"PYTHONPATH": str(Path(tidewater.__file__).parents[1]), "TOKEN": db.token}
+    app = [sys.executable, str(Path(__file__).with_name("django_times.py"))]
+    subprocess.run(
+        [*app, f"{URL}/db/{db.name}/", stored_in], env=os.environ | variables, check=True
+    )
