@@ -3,11 +3,18 @@
 // All of it is a hint. Any edge takes any request, and its reply names the leader.
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { RetryBudget } from "./budget.js";
+import { Budget } from "./budget.js";
 import { Edge } from "./edge.js";
 import { keeperOf, LEAST_KEEPERS } from "./keepers.js";
 
 /** @import { Message, Patience } from "./message.js" */
+
+/**
+ * @typedef {object} List
+ * @property {string} region
+ * @property {{id: number, region: string, url: string}[]} edges
+ * @property {string[][]} [jurisdictions] The regions of each.
+ */
 
 const DIALS_AT_ONCE = 8;
 /** Leaders are kept for between this many databases and twice as many. */
@@ -18,13 +25,16 @@ const LIST_PATIENCE = { silence: 2000, total: 5000 };
 const LOOK_AGAIN_MS = 50;
 
 export class Cluster {
-  retries = new RetryBudget();
+  /** @type {Map<string | undefined, Budget>} By a node's id, or else by a URL. */
+  #budgets = new Map();
   /** @type {Edge[]} */
   #seeds;
   /** @type {Edge[]} */
   #edges;
   /** @type {Map<string | undefined, Edge>} Nodes behind one balancer share an edge. */
   #nodes = new Map();
+  /** @type {Set<string>} The ids in the last list, with those of the edges that may not be used. */
+  #listed = new Set();
   /** @type {string | undefined} That of the first edge to answer, which is taken to be near. */
   #region;
   /** @type {Map<string, string>} */
@@ -80,11 +90,23 @@ export class Cluster {
       if (this.#leaders.size >= LEADERS)
         [this.#olderLeaders, this.#leaders] = [this.#leaders, new Map()];
       this.#leaders.set(message.database, leader);
-      const lasts = this.#nodes.has(leader) ? LIST_LASTS_MS : LEAST_GAP_BETWEEN_LISTS_MS;
+      const lasts = this.#listed.has(leader) ? LIST_LASTS_MS : LEAST_GAP_BETWEEN_LISTS_MS;
       // If it fails, the edges that are known go on serving.
       if (performance.now() > this.#listedAt + lasts) this.#list(edge, message).catch(() => {});
     }
     return reply;
+  }
+
+  /**
+   * That of the database's leader, since its work ends up there by any way, even through a balancer.
+   * @param {string} database
+   * @param {Edge | undefined} edge It stands in for a leader that isn't known.
+   */
+  budgetOf(database, edge) {
+    const key = this.#leaderIdOf(database) ?? edge?.url;
+    let budget = this.#budgets.get(key);
+    if (!budget) this.#budgets.set(key, (budget = new Budget()));
+    return budget;
   }
 
   /** @param {Edge} edge */
@@ -103,7 +125,12 @@ export class Cluster {
 
   /** @param {string} database */
   #leaderOf(database) {
-    return this.#nodes.get(this.#leaders.get(database) ?? this.#olderLeaders.get(database));
+    return this.#nodes.get(this.#leaderIdOf(database));
+  }
+
+  /** @param {string} database */
+  #leaderIdOf(database) {
+    return this.#leaders.get(database) ?? this.#olderLeaders.get(database);
   }
 
   /**
@@ -165,16 +192,18 @@ export class Cluster {
   }
 
   /**
-   * @param {{region: string, edges: {id: number, region: string, url: string}[]}} list
+   * @param {List} list
    * @param {Edge} source
    */
   #learn(list, source) {
     const known = new Map(this.#edges.map((edge) => [edge.url, edge]));
+    this.#region ??= list.region;
+    const barred = urlsOutside(list, this.#region, this.#seeds);
     // A token that came over TLS never leaves without it.
     const nodes = list.edges.filter(
-      ({ url }) => url.startsWith("https:") || source.url.startsWith("http:"),
+      ({ url }) => !barred.has(url) && (url.startsWith("https:") || source.url.startsWith("http:")),
     );
-    this.#region ??= list.region;
+    this.#listed = new Set(list.edges.map(({ id }) => String(id)));
     this.#nodes.clear();
     for (const { id, region, url } of nodes) {
       const edge = known.get(url) ?? new Edge(url);
@@ -186,4 +215,19 @@ export class Cluster {
     this.#edges = [...new Set([...this.#seeds, ...this.#nodes.values()])];
     for (const edge of known.values()) if (!this.#edges.includes(edge)) edge.close();
   }
+}
+
+/**
+ * If all the URLs that the app gave are in one jurisdiction, those of the edges outside it.
+ * @param {List} list
+ * @param {string} firstRegion Where the first of them to answer is. The list lacks a balancer's URL.
+ * @param {Edge[]} seeds
+ */
+function urlsOutside({ edges, jurisdictions = [] }, firstRegion, seeds) {
+  const given = edges.filter(({ url }) => seeds.some((seed) => seed.url === url));
+  const binding = jurisdictions.filter(
+    (regions) => regions.includes(firstRegion) && given.every((it) => regions.includes(it.region)),
+  );
+  const outside = edges.filter((it) => binding.some((regions) => !regions.includes(it.region)));
+  return new Set(outside.map((it) => it.url));
 }

@@ -96,6 +96,7 @@ export class Direct {
       };
       const start = () => {
         this.#queued.delete(start);
+        waiting.isQueued = false;
         if (!this.isOpen) return end(notApplied(`${this.#url} takes no more requests`));
         id = ++this.#lastId;
         this.#isClosing = id === LAST_ID;
@@ -109,7 +110,7 @@ export class Direct {
         const failure = this.#queued.delete(start) ? notApplied : outcomeUnknown;
         end(failure(`${this.#url} gave no reply in time`));
       };
-      const waiting = { patience, waited: 0, signal: message.signal, giveUp };
+      const waiting = { patience, waited: 0, signal: message.signal, isQueued: true, giveUp };
       this.#watch.add(waiting);
       if (this.isFull && !message.isInTransaction) this.#queued.add(start);
       else start();
@@ -195,7 +196,8 @@ export class Direct {
       const headers = { "content-type": "application/json" };
       if (leader !== NO_LEADER) headers["tidewater-leader"] = String(leader);
       if (position) headers["tidewater-position"] = position;
-      call.head = { status, headers, columns: flags & IS_ROWS ? this.#columns : undefined };
+      const columns = flags & IS_ROWS ? this.#columns : undefined;
+      call.head = { status, headers, columns, isFramed: true };
       this.#areColumnsLent = true;
     }
     if (!call.head) throw new Error("it sent the rest of a reply that had not begun");

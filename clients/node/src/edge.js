@@ -54,12 +54,6 @@ export class Edge {
     return !this.#connection?.isFull && performance.now() >= this.#shunnedUntil;
   }
 
-  /** Whether the edge itself answers its pings. A balancer answers those of HTTP/2. */
-  get hasOwnPings() {
-    const connection = this.#connection;
-    return connection instanceof Direct || (this.isOneNode && connection instanceof Http2);
-  }
-
   /** @param {{isUrgent: boolean}} need */
   mayDial({ isUrgent }) {
     const [gap, now] = [isUrgent ? LEAST_DIAL_GAP_MS : this.#dialGap, performance.now()];

@@ -6,6 +6,7 @@ import { Watch } from "./watch.js";
 
 /** @import { ClientHttp2Session, ClientHttp2Stream } from "node:http2" */
 /** @import { Message, Patience, Reply } from "./message.js" */
+/** @import { Waiting } from "./watch.js" */
 
 /**
  * Node reads nothing from a session while one of its writes is unfinished, and would write a whole
@@ -83,7 +84,13 @@ export class Http2 {
         this.#watch.remove(waiting);
         resolve(reply);
       };
+      /** Only the time since its upload last made headway counts as slow. */
+      const noteHeadway = () => {
+        if (patience.slow && !patience.isOneNode) waiting.slowAt = waiting.waited + patience.slow;
+      };
       const start = () => {
+        waiting.isQueued = false;
+        noteHeadway();
         if (!this.isOpen) return end(notApplied(`${this.#url} takes no more requests`));
         try {
           stream = this.#session.request(head, { endStream: bytes.length === 0 });
@@ -92,7 +99,7 @@ export class Http2 {
           return reject(error);
         }
         this.#read(stream, end);
-        if (bytes.length > SMALL_BODY_BYTES) this.#upload(stream, bytes);
+        if (bytes.length > SMALL_BODY_BYTES) this.#upload(stream, bytes, noteHeadway);
         else if (bytes.length > 0) stream.end(bytes);
       };
       const giveUp = () => {
@@ -100,9 +107,20 @@ export class Http2 {
         end(failure(`${this.#url} gave no reply in time`));
         stream?.close(constants.NGHTTP2_CANCEL);
       };
-      const waiting = { patience, waited: 0, signal, giveUp };
+      const linger = () => {
+        // An upload that is stuck would keep others from their turn.
+        if (!stream?.writableFinished) return giveUp();
+        const report = resolve;
+        const late = { reply: new Promise((next) => (resolve = next)), cancel: giveUp };
+        waiting.slowAt = undefined;
+        report({ ...outcomeUnknown(`${this.#url} gave no reply in time`), late });
+      };
+      /** @type {Waiting} */
+      const waiting = { patience, waited: 0, signal, isQueued: true, linger, giveUp };
       this.#watch.add(waiting);
-      if (bytes.length <= SMALL_BODY_BYTES || this.#uploads < UPLOADS_AT_ONCE) start();
+      // A transaction that waited for its turn could pass the edge's limit on idling.
+      const isUrgent = bytes.length <= SMALL_BODY_BYTES || message.isInTransaction;
+      if (isUrgent || this.#uploads < UPLOADS_AT_ONCE) start();
       else this.#queued.add(start);
     });
   }
@@ -114,8 +132,9 @@ export class Http2 {
   /**
    * @param {ClientHttp2Stream} stream
    * @param {Buffer} body
+   * @param {() => void} noteHeadway
    */
-  async #upload(stream, body) {
+  async #upload(stream, body, noteHeadway) {
     this.#uploads++;
     const closed = new Promise((resolve) => stream.once("close", resolve));
     for (let at = 0; at < body.length && !stream.closed; at += PIECE_BYTES) {
@@ -125,13 +144,14 @@ export class Http2 {
         isLast ? stream.end(piece, () => done(null)) : stream.write(piece, done),
       );
       await Promise.race([closed, written]);
+      noteHeadway();
       this.#unconfirmed += piece.length;
       if (this.#unconfirmed >= this.#window)
         await (this.#confirming ??= this.#confirm().finally(() => (this.#confirming = undefined)));
     }
     this.#uploads--;
     for (const start of this.#queued) {
-      if (this.#uploads === UPLOADS_AT_ONCE) break;
+      if (this.#uploads >= UPLOADS_AT_ONCE) break;
       this.#queued.delete(start);
       start();
     }

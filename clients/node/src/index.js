@@ -1,1 +1,2 @@
+export { databaseUrl } from "./address.js";
 export { createFetch } from "./fetch.js";

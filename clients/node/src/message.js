@@ -16,12 +16,20 @@
  * @property {Record<string, string>} headers
  * @property {Buffer<ArrayBuffer>} body
  * @property {Columns[]} [columns] The connection's slots, if the body is rows and not JSON.
+ * @property {boolean} [isFramed] It came by the direct protocol, and so is whole and an edge's own.
+ * @property {boolean} [isLasting] A proxy gave a status that a repeat would get too.
+ * @property {Late} [late] The try was too slow, and is still open.
+ *
+ * @typedef {{reply: Promise<Reply>, cancel(): void}} Late
  *
  * @typedef {{name: string | null, decltype: string | null}[]} Columns
  *
  * @typedef {object} Patience When to give up on one try, in milliseconds.
  * @property {number} silence For a connection that answers nothing, not even a ping.
  * @property {number} total
+ * @property {number} [queue] For its turn on a connection.
+ * @property {number} [slow] Where no ping reaches the edge: when to report the try as `late`.
+ * @property {boolean} [isOneNode] Whether the pings of HTTP/2 reach it.
  */
 
 /**

@@ -4,7 +4,16 @@
 // this process is not taken for the edge's.
 
 /** @import { Patience } from "./message.js" */
-/** @typedef {{patience: Patience, waited: number, signal?: AbortSignal, giveUp(): void}} Waiting */
+/**
+ * @typedef {object} Waiting
+ * @property {Patience} patience
+ * @property {number} waited
+ * @property {AbortSignal} [signal]
+ * @property {boolean} [isQueued]
+ * @property {number} [slowAt] When `waited` reaches this, `linger` is called.
+ * @property {() => void} [linger]
+ * @property {() => void} giveUp
+ */
 
 const TICK_MS = 100;
 const PING_AFTER_MS = 200;
@@ -71,10 +80,12 @@ export class Watch {
       this.#ping();
     }
     for (const waiting of this.#waiting) {
-      const { silence, total } = waiting.patience;
+      const { silence, total, queue = total } = waiting.patience;
       waiting.waited += TICK_MS;
-      const isOverdue = this.#silence >= Math.min(silence, DEAD_MS) || waiting.waited >= total;
+      const limit = waiting.isQueued ? Math.min(queue, total) : total;
+      const isOverdue = this.#silence >= Math.min(silence, DEAD_MS) || waiting.waited >= limit;
       if (isOverdue || waiting.signal?.aborted) waiting.giveUp();
+      else if (waiting.waited >= (waiting.slowAt ?? Infinity)) waiting.linger?.();
     }
     if (this.#silence >= DEAD_MS) this.#destroy();
   }

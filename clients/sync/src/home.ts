@@ -12,9 +12,20 @@ export interface HomeOptions {
   fetch?: (url: string, init: RequestInit) => Promise<Response>;
 }
 
-const PASSING = ["NETWORK", "UNAVAILABLE", "NOT_YET", "NOT_HOME", "BUFFER_FULL", "OUTCOME_UNKNOWN"];
+/** The server's errors that may pass, by their statuses. */
+const PASSING = new Map([
+  [421, "NOT_HOME"],
+  [425, "NOT_YET"],
+  [429, "BUFFER_FULL"],
+  [503, "UNAVAILABLE"],
+  [504, "OUTCOME_UNKNOWN"],
+]);
+const PASSING_CODES = ["NETWORK", ...PASSING.values()];
+const TIMEOUTS = [408, 499];
 /** Longer than the server waits for changes, or works on a request. */
 const SILENCE_MS = 90_000;
+/** A call that needn't wait is first given less, as it may have reached an edge that has stalled. */
+const FIRST_SILENCE_MS = 5000;
 /** An upload shows no progress, so it gets the time that it needs at this rate. */
 const SLOWEST_BYTES_PER_MS = 4;
 /** The same goes for a download where `fetch` can't stream, as in React Native. */
@@ -29,6 +40,10 @@ export class Home {
     if (!/^https?:\/\/[^?#]+$/.test(options.url)) {
       throw new SyncError("BAD_REQUEST", "the url must look like https://HOST/db/NAME/schema/7/");
     }
+    // `fetch` or a proxy would resolve these, and so reach another database.
+    if (/\/(\.|%2e){1,2}(\/|$)|%2[5f]|%5c|[\\\t\n\r]/i.test(options.url)) {
+      throw new SyncError("BAD_REQUEST", "a database's name has 1 to 128 of a-z, 0-9, - and _");
+    }
     this.url = options.url.replace(/\/?$/, "/");
     this.options = options;
   }
@@ -41,7 +56,10 @@ export class Home {
         return await attempt();
       } catch (error) {
         deadline ??= Date.now() + (this.options.retryForMs ?? 5000);
-        const mayPass = error instanceof SyncError && PASSING.includes(error.code);
+        const mayPass =
+          error instanceof SyncError &&
+          PASSING_CODES.includes(error.code) &&
+          !(error instanceof LastingProxyError);
         if (!mayPass || signal.aborted || Date.now() >= deadline) throw error;
       }
       await new Promise((resolve) => setTimeout(resolve, pause * (0.5 + Math.random())));
@@ -49,15 +67,23 @@ export class Home {
   }
 
   call<Reply>(verb: string, body: string, signal: AbortSignal): Promise<Reply> {
+    let isHasty = this.options.retryForMs !== 0;
     return this.persist(signal, async () => {
+      const silenceMs = isHasty ? FIRST_SILENCE_MS : SILENCE_MS;
+      isHasty = false;
       let text = "";
-      for await (const line of this.lines(verb, body, signal)) text += line;
+      for await (const line of this.lines(verb, body, signal, silenceMs)) text += line;
       return parse<Reply>(text);
     });
   }
 
   /** Sends one request, and gives the lines of its reply that aren't empty. */
-  async *lines(verb: string, body: string, signal: AbortSignal): AsyncGenerator<string> {
+  async *lines(
+    verb: string,
+    body: string,
+    signal: AbortSignal,
+    silenceMs = SILENCE_MS,
+  ): AsyncGenerator<string> {
     const { token, fetch: send = fetch } = this.options;
     const bearer = typeof token === "function" ? await token() : token;
     const headers: Record<string, string> = { "content-type": "application/json" };
@@ -74,7 +100,7 @@ export class Home {
     if (signal.aborted) abort();
     try {
       const canStream = "body" in Response.prototype || verb !== "pull";
-      allow(canStream ? SILENCE_MS + body.length / SLOWEST_BYTES_PER_MS : UNSTREAMED_MS);
+      allow(canStream ? silenceMs + body.length / SLOWEST_BYTES_PER_MS : UNSTREAMED_MS);
       const init = { method: "POST", headers, body, signal: request.signal };
       const reply = await send(`${this.url}sync/${verb}`, init);
       if (!reply.ok) throw refusal(reply.status, await reply.text());
@@ -116,14 +142,24 @@ export function parse<T>(text: string): T {
   throw new SyncError("NETWORK", `the reply is not Tidewater's: ${text.slice(0, 80)}`);
 }
 
+/** A proxy gave a status that a repeat would get too. */
+class LastingProxyError extends SyncError {}
+
+/**
+ * Only the server's own word means that a request was refused. The other packages have the same rule,
+ * and the table in `tests/clients/repeats.json` is run against all of them.
+ */
 function refusal(status: number, text: string): SyncError {
+  const isLasting = status < 500 && !PASSING.has(status) && !TIMEOUTS.includes(status);
   try {
-    const { code, message } = JSON.parse(text);
-    if (typeof code === "string") return new SyncError(code, message);
+    const { code, message = code } = JSON.parse(text);
+    const isOwn = isLasting ? /^[A-Z_]+$/.test(code) : code && code === PASSING.get(status);
+    if (isOwn) return new SyncError(code, message);
   } catch {
     // It is a proxy's reply, and is reported below.
   }
-  return new SyncError("NETWORK", `a proxy answered with status ${status}: ${text.slice(0, 80)}`);
+  const message = `a proxy answered with status ${status}: ${text.slice(0, 80)}`;
+  return new (isLasting ? LastingProxyError : SyncError)("NETWORK", message);
 }
 
 async function* piecesOf(reply: Response): AsyncGenerator<string> {

@@ -28,5 +28,5 @@ const index = await import(resolve("@tidewater/fetch"));
 const client = await import(resolve("@tidewater/fetch/client"));
 rmSync(cwd, { recursive: true });
 
-export const { createFetch } = index;
+export const { createFetch, databaseUrl } = index;
 export const { createClient: createOwnClient } = client;

@@ -35,7 +35,17 @@ async function useIt(fetch, Adapter = PrismaLibSql) {
     await tx.job.updateMany({ data: { done: true } });
     await tx.customer.create({ data: { name: "Ada" } });
   };
-  await assert.rejects(prisma.$transaction(duplicate), /SQLITE_CONSTRAINT: UNIQUE constraint/);
+  const isStock = Adapter === PrismaLibSql;
+  const error = isStock ? /SQLITE_CONSTRAINT: UNIQUE constraint/ : { code: "P2002" };
+  await assert.rejects(prisma.$transaction(duplicate), error);
+  if (!isStock) {
+    await assert.rejects(prisma.customer.create({ data: { name: "Ada" } }), { code: "P2002" });
+    await assert.rejects(prisma.job.create({ data: { ...job, customerId: 9 } }), { code: "P2003" });
+    const unnamed = prisma.$executeRawUnsafe(`UPDATE "Customer" SET name = NULL`);
+    await assert.rejects(unnamed, (/** @type {any} */ it) =>
+      JSON.stringify(it.meta).includes("NullConstraintViolation"),
+    );
+  }
   assert.equal(await prisma.job.count({ where: { done: false } }), 1);
 
   await prisma.customer.delete({ where: { name: "Ada" } });

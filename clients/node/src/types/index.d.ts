@@ -16,3 +16,9 @@ export interface Fetch {
 
 /** Makes a `fetch` for `@libsql/client`. Make one, and give it to the clients of all databases. */
 export function createFetch(options?: Options): Fetch;
+
+/**
+ * The URL of the database `name` at an edge or a balancer, with its closing slash. It throws a
+ * `RangeError` if the name isn't valid, so a name that a user chose can't lead to another database.
+ */
+export function databaseUrl(edge: string, name: string): string;

@@ -191,14 +191,19 @@ impl Databases {
         }
     }
 
-    /// Where clients find each edge. Replies name their database's leader by these ids.
+    /// Where clients find each edge. Replies name their database's leader by these ids. With the
+    /// regions of each jurisdiction, a client can keep its requests inside its own.
     fn edges(&self) -> String {
         let config = self.router.net().config();
         let edges = config.with_role(Role::Edge);
         let edges =
             edges.map(|it| json!({"id": it.id.0, "region": it.region, "url": config.url(it)}));
-        json!({"region": self.router.net().my_config().region, "edges": Vec::from_iter(edges)})
-            .to_string()
+        json!({
+            "region": self.router.net().my_config().region,
+            "edges": Vec::from_iter(edges),
+            "jurisdictions": Vec::from_iter(config.jurisdictions.0.iter().map(|(_, regions)| regions)),
+        })
+        .to_string()
     }
 
     async fn run(
