@@ -5,12 +5,13 @@ use crate::flaws::Flaws;
 use crate::following::has_other_formulas;
 use crate::keys::{ForeignKey, SuspectIndex};
 use crate::lens::{LastTriggers, Lens};
+use crate::lone_lock::{LoneGuard, LoneLock, assert_none_is_held};
 use crate::plan::{KEYED, Plan};
 use crate::series::Series;
 use crate::storage::Storage;
 use crate::upgrade::wording::may_fail;
 use crate::withdrawals::Withdrawn;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -44,24 +45,24 @@ struct Versions {
     last_change_of_data: Version,
     /// In the order of their withdrawals.
     withdrawn: Vec<Withdrawn>,
-    lenses: Mutex<Lenses>,
+    lenses: LoneLock<Lenses>,
     /// Whoever builds a lens holds its lock.
-    building: Mutex<Turns>,
+    building: LoneLock<Turns>,
     /// The answers of [`App::reads_rows`].
-    tested: Mutex<BTreeMap<Version, bool>>,
+    tested: LoneLock<BTreeMap<Version, bool>>,
     /// No version that is published today adds to them.
     flaws: Arc<OnceLock<Flaws>>,
     /// The answers of [`App::effects`].
-    effects: Mutex<BTreeMap<Version, Arc<Effects>>>,
-    stakes: Mutex<KnownStakes>,
+    effects: LoneLock<BTreeMap<Version, Arc<Effects>>>,
+    stakes: LoneLock<KnownStakes>,
     /// The foreign keys that each version is the last to have.
-    last_keys: Mutex<LastKeys>,
+    last_keys: LoneLock<LastKeys>,
     /// The indexes that each version drops a keeping trigger of.
-    suspects: Mutex<Suspects>,
+    suspects: LoneLock<Suspects>,
     /// The triggers that each version drops along with a table or column.
-    last_triggers: Mutex<LastTriggers>,
+    last_triggers: LoneLock<LastTriggers>,
     /// The answers of [`App::up_to`] and [`App::held_at`].
-    shortened: Mutex<BTreeMap<(Version, Option<Terms>), App>>,
+    shortened: LoneLock<BTreeMap<(Version, Option<Terms>), App>>,
     /// Set if a version that it leaves out has changed them.
     later_terms: Option<Terms>,
 }
@@ -87,13 +88,13 @@ impl Clone for Versions {
             replaced: self.replaced.clone(),
             last_change_of_data: self.last_change_of_data,
             withdrawn: self.withdrawn.clone(),
-            lenses: Mutex::new(self.lenses.lock().clone()),
+            lenses: self.lenses.clone(),
             flaws: self.flaws.clone(),
-            stakes: Mutex::new(self.stakes.lock().lasting()),
-            last_keys: Mutex::new(self.last_keys.lock().clone()),
-            suspects: Mutex::new(self.suspects.lock().clone()),
-            last_triggers: Mutex::new(self.last_triggers.lock().clone()),
-            shortened: Mutex::new(self.shortened.lock().clone()),
+            stakes: self.stakes.map(KnownStakes::lasting),
+            last_keys: self.last_keys.clone(),
+            suspects: self.suspects.clone(),
+            last_triggers: self.last_triggers.clone(),
+            shortened: self.shortened.clone(),
             later_terms: self.later_terms,
             ..Self::default()
         }
@@ -240,15 +241,16 @@ impl App {
         if version >= self.newest() {
             return self.clone();
         }
-        let shorten = || {
-            let kept = self.stored_from(self.first()).take_while(|it| it.version <= version);
-            let mut app = Self::from_iter(kept.cloned());
-            let versions = Arc::make_mut(&mut app.0);
-            versions.later_terms = later_terms;
-            versions.lenses = Mutex::new(self.lenses_up_to(version));
-            app
-        };
-        self.0.shortened.lock().entry((version, later_terms)).or_insert_with(shorten).clone()
+        let key = (version, later_terms);
+        if let Some(known) = self.0.shortened.lock().get(&key) {
+            return known.clone();
+        }
+        let kept = self.stored_from(self.first()).take_while(|it| it.version <= version);
+        let mut app = Self::from_iter(kept.cloned());
+        let versions = Arc::make_mut(&mut app.0);
+        versions.later_terms = later_terms;
+        versions.lenses = LoneLock::new(self.lenses_up_to(version));
+        self.0.shortened.lock().entry(key).or_insert(app).clone()
     }
 
     /// Those that it has built, and that would be the same without its later versions. A stage or a pause
@@ -265,7 +267,7 @@ impl App {
     /// Shares all that it has, lenses included, with every equal app in the process that does so.
     pub fn share(&mut self) {
         type Key = ((u64, AppId), Version);
-        static KNOWN: Mutex<BTreeMap<Key, Weak<Versions>>> = Mutex::new(BTreeMap::new());
+        static KNOWN: LoneLock<BTreeMap<Key, Weak<Versions>>> = LoneLock::new(BTreeMap::new());
         let Some(key) = self.last().map(|last| ((APART.get(), last.app), last.version)) else {
             return;
         };
@@ -412,27 +414,28 @@ impl App {
         self.0.withdrawn.iter()
     }
 
-    pub(crate) fn known_effects(&self) -> MutexGuard<'_, BTreeMap<Version, Arc<Effects>>> {
+    pub(crate) fn known_effects(&self) -> LoneGuard<'_, BTreeMap<Version, Arc<Effects>>> {
         self.0.effects.lock()
     }
 
-    pub(crate) fn known_stakes(&self) -> MutexGuard<'_, KnownStakes> {
+    pub(crate) fn known_stakes(&self) -> LoneGuard<'_, KnownStakes> {
         self.0.stakes.lock()
     }
 
-    pub(crate) fn known_last_keys(&self) -> MutexGuard<'_, LastKeys> {
+    pub(crate) fn known_last_keys(&self) -> LoneGuard<'_, LastKeys> {
         self.0.last_keys.lock()
     }
 
-    pub(crate) fn known_suspects(&self) -> MutexGuard<'_, Suspects> {
+    pub(crate) fn known_suspects(&self) -> LoneGuard<'_, Suspects> {
         self.0.suspects.lock()
     }
 
-    pub(crate) fn known_last_triggers(&self) -> MutexGuard<'_, LastTriggers> {
+    pub(crate) fn known_last_triggers(&self) -> LoneGuard<'_, LastTriggers> {
         self.0.last_triggers.lock()
     }
 
     pub(crate) fn flaws(&self) -> &Flaws {
+        assert_none_is_held();
         self.0.flaws.get_or_init(|| Flaws::of(self))
     }
 
@@ -508,6 +511,7 @@ impl App {
             return Ok(lens);
         }
         let turn = self.turn_to_build(stored, client);
+        assert_none_is_held();
         let _building = turn.lock();
         if let Some(lens) = self.known_lens(stored, client) {
             return Ok(lens);

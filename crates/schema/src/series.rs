@@ -1,7 +1,7 @@
 //! An app's stored versions in memory. Each is decoded when it is asked for, so that an app costs
 //! little more than its changes, however many versions it has.
 
-use parking_lot::Mutex;
+use crate::lone_lock::LoneLock;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 use tidewater_model::Version;
@@ -15,7 +15,7 @@ const DECODED_RETIRED: usize = 16;
 #[derive(Debug, Default)]
 pub struct Series {
     chains: Vec<Arc<Chain>>,
-    decoded: Mutex<Decoded>,
+    decoded: LoneLock<Decoded>,
     newest_image: OnceLock<Option<Image>>,
 }
 
@@ -48,7 +48,7 @@ impl Decoded {
 
 impl Clone for Series {
     fn clone(&self) -> Self {
-        let decoded = Mutex::new(self.decoded.lock().clone());
+        let decoded = self.decoded.clone();
         Self { chains: self.chains.clone(), decoded, newest_image: OnceLock::new() }
     }
 }

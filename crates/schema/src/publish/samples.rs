@@ -2,8 +2,8 @@
 //! forerunner was tried on, so compiling doesn't replay every backfill that the app has ever had.
 
 use super::script::bounded;
+use crate::lone_lock::LoneLock;
 use crate::{App, Failure, Inputs, upgrade};
-use parking_lot::Mutex;
 use rusqlite::{Connection, MAIN_DB};
 use std::collections::VecDeque;
 use tidewater_model::Version;
@@ -12,7 +12,7 @@ const KEPT_BYTES: usize = 8 << 20;
 const KEPT_SAMPLES: usize = 16;
 
 /// Each file with the [`identity`] of its versions, oldest first.
-static SAMPLES: Mutex<VecDeque<(Option<u64>, Vec<u8>)>> = Mutex::new(VecDeque::new());
+static SAMPLES: LoneLock<VecDeque<(Option<u64>, Vec<u8>)>> = LoneLock::new(VecDeque::new());
 
 /// A new database at some version, as a SQLite file.
 pub struct Sample {

@@ -30,3 +30,20 @@ fn a_burst_of_requests_builds_a_lens_once() {
     });
     assert_eq!(builders, 1);
 }
+
+/// A debug build panics if either holds two of the app's locks at once.
+#[test]
+fn a_pause_and_requests_outside_its_stage_never_wait_for_each_other() {
+    let mut fleet = Fleet::new("CREATE TABLE t(a)");
+    fleet.publish("ALTER TABLE t ADD b");
+    for _ in 0..2000 {
+        let mut app = fleet.app.up_to(Version(1));
+        app.add(fleet.app.last().unwrap().clone());
+        std::thread::scope(|scope| {
+            scope.spawn(|| assert_eq!(app.held_at(Version(1)).newest(), Version(1)));
+            let mut paused = app.clone();
+            paused.set_rollout(Some(Default::default()));
+            assert!(paused.rollout().is_some());
+        });
+    }
+}
