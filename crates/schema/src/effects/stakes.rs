@@ -6,8 +6,7 @@ use crate::following::has_other_formulas;
 use crate::names::Names;
 use crate::plan::{Action, Plan};
 use crate::sql::{Tokens, mentions};
-use crate::storage::Storage;
-use crate::upgrade::wording::may_fail;
+use crate::upgrade::wording::at_stake;
 use rusqlite::Connection;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -65,9 +64,7 @@ impl App {
         let mut tables = BTreeSet::from_iter(stored.restated.iter().copied());
         tables.extend(effects.statements.iter().flat_map(|it| &it.own.tables));
         for storage in plan.stages.iter().map(|it| &it.storage).chain([&plan.storage]) {
-            if may_fail(&had, storage) {
-                tables.extend(altered(&had, storage));
-            }
+            tables.extend(at_stake(&had, storage));
         }
         Ok(Some(tables))
     }
@@ -105,11 +102,4 @@ impl KnownStakes {
     pub fn lasting(&self) -> Self {
         Self { of: self.of.clone(), from: HashMap::new() }
     }
-}
-
-/// The tables that have another definition, or a new unique index.
-fn altered<'a>(old: &'a Storage, new: &'a Storage) -> impl Iterator<Item = TableId> {
-    let keys = new.indexes.iter().filter(|it| it.unique && !old.indexes.contains(it));
-    let tables = new.tables.iter().filter(|it| old.table(it.id) != Some(it));
-    tables.map(|it| it.id).chain(keys.map(|it| it.table))
 }

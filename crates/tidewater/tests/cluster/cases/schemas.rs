@@ -88,6 +88,7 @@ cases! {
     wrong_refusal_advises_deleting_all_rows_of_a_table_that_only_has_a_counter,
     wrong_cascade_under_0_4_1_left_deleted_rows_in_a_search,
     wrong_cascade_stores_a_retyped_key_unconverted,
+    wrong_dormant_database_is_spared_a_release_that_fills_a_column,
     wrong_drop_table_hands_children_to_later_rows,
     wrong_feed_keeps_deleted_rows_after_a_change_of_key,
     wrong_fork_and_restore_across_a_retype_leave_orphans,
