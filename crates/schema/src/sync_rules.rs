@@ -1,5 +1,7 @@
 //! Which rows of each table a user's phone gets, as an app's migrations have stated with `PRAGMA sync`.
 
+mod restating;
+
 use crate::Mistake;
 use crate::plan::Plan;
 use crate::settings::{self, column_named};
@@ -7,12 +9,15 @@ use crate::sql::Tokens;
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::TableDefinition;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::schema::{AppVersion, Column, Schema, Table};
 use tidewater_model::updates::{ClusterVersion, Since};
 use tidewater_model::{ColumnId, Result, TableId};
 
 const PRAGMA: &str = "sync";
+/// From this version on, a migration must state each rule whose meaning it could change.
+const RESTATED_SINCE: ClusterVersion = ClusterVersion(5);
 /// Each is a join in the queries that find a user's rows.
 const MOST_PARENTS: usize = 8;
 
@@ -47,12 +52,26 @@ pub fn sync_rules(version: &AppVersion) -> Result<SyncRules> {
 pub(crate) fn after(
     earlier: Option<Since<4, SyncRules>>,
     sql: &str,
-    (schema, live): (&Schema, &[&Schema]),
+    ([first, schema], live): ([&Schema; 2], &[&Schema]),
     in_force: ClusterVersion,
 ) -> Result<Option<Since<4, SyncRules>>, Mistake> {
-    let stated = (PRAGMA, sql, in_force);
-    let all =
-        settings::after(earlier, stated, |rules: &mut SyncRules, it| rules.set(it, schema, live))?;
+    let (restates, stated) = (in_force >= RESTATED_SINCE, RefCell::new(BTreeSet::new()));
+    let all = settings::after(earlier, (PRAGMA, sql, in_force), |rules: &mut SyncRules, words| {
+        let dropped = first.table_named(&words.name(0)).filter(|it| schema.table(it.id).is_none());
+        let Some(dropped) = dropped.filter(|_| restates) else {
+            return rules.set(words, schema, live).map(|it| stated.borrow_mut().extend(it));
+        };
+        // The name stands for the table that older versions keep, and for any that has taken its place.
+        let of_older = rules.set(words, first, live);
+        stated.borrow_mut().insert(dropped.id);
+        if schema.table_named(&dropped.name).is_none() {
+            return of_older.map(drop);
+        }
+        if of_older.is_err() {
+            rules.0.remove(&dropped.id);
+        }
+        rules.set(words, schema, live).map(|it| stated.borrow_mut().extend(it))
+    })?;
     let rules = all.clone().map(Since::into_inner).unwrap_or_default();
     for table in &schema.tables {
         rules.way_to_owner(schema, table).map_err(|why| {
@@ -60,11 +79,19 @@ pub(crate) fn after(
             Mistake { line: None, cause }
         })?;
     }
-    Ok(all)
+    let unstated = rules.0.iter().filter(|it| restates && !stated.borrow().contains(it.0));
+    let mut doubts = unstated.filter_map(|it| restating::doubt(it, sql, [first, schema], live));
+    doubts.next().map_or(Ok(all), |cause| Err(Mistake { line: None, cause }))
 }
 
 impl SyncRules {
-    fn set(&mut self, words: &Tokens<'_>, schema: &Schema, live: &[&Schema]) -> Result<(), String> {
+    /// Gives the table that it has given a rule, if any.
+    fn set(
+        &mut self,
+        words: &Tokens<'_>,
+        schema: &Schema,
+        live: &[&Schema],
+    ) -> Result<Option<TableId>, String> {
         if words.all().len() == 2 && words.is(1, "none") {
             // Earlier versions may still have dropped tables of this name, which no other rule can reach.
             let schemas = live.iter().copied().chain([schema]).rev();
@@ -73,7 +100,7 @@ impl SyncRules {
                 for table in named.filter(|it| schema.table(*it).is_none()).chain([newest]) {
                     self.0.remove(&table);
                 }
-                return Ok(());
+                return Ok(None);
             }
         }
         let table = |at| {
@@ -84,7 +111,7 @@ impl SyncRules {
         };
         let column = || column_named(schema, &words.name(0), &words.name(2)).map(|it| it.1.id);
         let rule = match words.all().len() {
-            2 if words.is(1, "none") => return table(0).map(drop),
+            2 if words.is(1, "none") => return table(0).map(|_| None),
             2 if words.is(1, "whole") => SyncRule::Whole,
             2 if words.is(1, "read_only") => SyncRule::ReadOnly,
             3 if words.is(1, "by") => SyncRule::ByOwner(column()?),
@@ -97,7 +124,7 @@ impl SyncRules {
             }
         };
         self.0.insert(table(0)?, rule);
-        Ok(())
+        table(0).map(Some)
     }
 
     /// From the table through its parents to the column that has the owner. It is empty if the table's rows
@@ -157,6 +184,7 @@ impl<'a> OwnerStep<'a> {
 mod tests {
     use super::*;
     use crate::{App, Migration, publish};
+    use tidewater_model::Version;
 
     const FIRST: &str = "CREATE TABLE jobs(id TEXT PRIMARY KEY, tech TEXT, rate REAL, g AS (tech));
         CREATE TABLE visits(id TEXT PRIMARY KEY, job TEXT, n INT);
@@ -164,7 +192,7 @@ mod tests {
 
     /// The columns that lead from the last table to its owner.
     fn way_after(second: &str) -> Result<Vec<String>, String> {
-        let (mut app, cluster_version) = (App::default(), ClusterVersion(4));
+        let (mut app, cluster_version) = (App::default(), RESTATED_SINCE);
         for sql in [FIRST, second] {
             let migration = Migration { sql: sql.into(), cluster_version, ..Default::default() };
             app.push(publish(&app, &migration).map_err(|it| it.to_string())?.into());
@@ -180,7 +208,74 @@ mod tests {
         let renames = "ALTER TABLE jobs RENAME TO tasks; ALTER TABLE tasks RENAME tech TO who";
         assert_eq!(way_after(renames).unwrap(), ["visits.job", "tasks.who"]);
         assert_eq!(way_after("PRAGMA sync = 'visits by n'").unwrap(), ["visits.n"]);
-        assert_eq!(way_after("DROP TABLE jobs; PRAGMA sync = 'visits none'").unwrap(), [""; 0]);
+        assert_eq!(
+            way_after("DROP TABLE jobs; PRAGMA sync = 'visits none'; PRAGMA sync = 'jobs none'")
+                .unwrap(),
+            [""; 0]
+        );
+    }
+
+    #[test]
+    fn a_release_that_could_change_a_rules_meaning_must_state_it_again() {
+        let rebuild = |columns: &str, values: &str| {
+            format!(
+                "CREATE TABLE new(id TEXT PRIMARY KEY, rate REAL, {columns});
+                 INSERT INTO new SELECT id, rate, {values} FROM jobs;
+                 DROP TABLE jobs; ALTER TABLE new RENAME TO jobs;"
+            )
+        };
+        let rekey = "CREATE TABLE new(id TEXT, tech TEXT PRIMARY KEY, rate REAL);
+            INSERT INTO new SELECT id, tech, rate FROM jobs;
+            DROP TABLE jobs; ALTER TABLE new RENAME TO jobs;";
+        let archive = "ALTER TABLE jobs RENAME TO old; CREATE TABLE jobs(id TEXT PRIMARY KEY);";
+        for (second, rules, way) in [
+            (
+                &*rebuild("tech TEXT, maker TEXT", "coalesce(tech, ''), tech"),
+                "jobs by tech",
+                "jobs.tech",
+            ),
+            (&rebuild("maker TEXT, who TEXT", "tech, tech"), "jobs by who", "jobs.who"),
+            (
+                "ALTER TABLE jobs RENAME tech TO maker; ALTER TABLE jobs ADD tech TEXT;",
+                "jobs by tech",
+                "jobs.tech",
+            ),
+            (rekey, "visits by job in jobs", "jobs.tech"),
+            (archive, "old by tech, visits by job in old", "old.tech"),
+        ] {
+            let refusal = way_after(second).unwrap_err();
+            assert!(refusal.contains("state its rule again"), "{second}: {refusal}");
+            let rules =
+                String::from_iter(rules.split(", ").map(|it| format!("PRAGMA sync = '{it}';")));
+            assert_eq!(way_after(&format!("{second} {rules}")).unwrap(), ["visits.job", way]);
+        }
+        assert_eq!(way_after(&rebuild("who TEXT", "tech")).unwrap(), ["visits.job", "jobs.who"]);
+    }
+
+    #[test]
+    fn a_dropped_table_has_the_rule_that_its_release_states() {
+        let rules_after = |second: &str, retire_before| {
+            let mut app = App::default();
+            let first = "CREATE TABLE t(id TEXT PRIMARY KEY, who); PRAGMA sync = 't whole'";
+            for (sql, retire_before) in [(first, None), (second, retire_before)] {
+                let (sql, cluster_version) = (sql.into(), RESTATED_SINCE);
+                let migration =
+                    Migration { sql, retire_before, cluster_version, ..Default::default() };
+                app.push(publish(&app, &migration).map_err(|it| it.to_string())?.into());
+            }
+            let id = app.version(Version(1)).unwrap().schema.tables[0].id;
+            Ok::<_, String>(
+                sync_rules(&app.version(Version(2)).unwrap()).unwrap().0.get(&id).copied(),
+            )
+        };
+        let remake = "DROP TABLE t; CREATE TABLE t(id TEXT PRIMARY KEY, tech);";
+        assert!(rules_after("DROP TABLE t", None).unwrap_err().contains("'t none'"));
+        assert!(rules_after(remake, None).unwrap_err().contains("'t none'"));
+        assert!(rules_after("DROP TABLE t", Some(Version(2))).is_ok());
+        assert_eq!(rules_after("DROP TABLE t; PRAGMA sync = 't none'", None), Ok(None));
+        let narrowed = rules_after("DROP TABLE t; PRAGMA sync = 't by who'", None);
+        assert!(matches!(narrowed, Ok(Some(SyncRule::ByOwner(_)))));
+        assert_eq!(rules_after(&format!("{remake} PRAGMA sync = 't by tech'"), None), Ok(None));
     }
 
     #[test]

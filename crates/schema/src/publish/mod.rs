@@ -203,7 +203,7 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
         sync_rules: crate::sync_rules::after(
             sync_rules,
             &sql,
-            (&schema, &live),
+            ([&first, &schema], &live),
             migration.cluster_version,
         )?,
     };

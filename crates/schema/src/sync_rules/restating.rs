@@ -1,0 +1,70 @@
+//! Finds the rules that a migration must state again, because they could mean something else after it.
+//!
+//! A rule is kept by ids, and so follows a rename. Its author wrote names, and may still mean those.
+
+use super::{PRAGMA, SyncRule};
+use crate::sql::Tokens;
+use tidewater_model::schema::{Schema, Table};
+use tidewater_model::{ColumnId, TableId};
+
+/// The refusal of a migration that leaves this rule unstated, if it needs one. `schemas` are those before
+/// and after it, and `live` those of the earlier versions that stay live.
+pub fn doubt(
+    (id, rule): (&TableId, &SyncRule),
+    sql: &str,
+    schemas @ [first, schema]: [&Schema; 2],
+    live: &[&Schema],
+) -> Option<String> {
+    let old = first.table(*id)?;
+    let Some(new) = schema.table(*id) else {
+        let name = &old.name;
+        return live.iter().any(|it| it.table(*id).is_some()).then(|| {
+            format!(
+                "{name} is dropped, but users' phones of older versions would still sync it: add \
+                 PRAGMA {PRAGMA} = '{name} none' to stop that, or state its rule again to go on"
+            )
+        });
+    };
+    let why = name_is_passed_on([old, new], schema).or_else(|| match *rule {
+        SyncRule::Whole | SyncRule::ReadOnly => None,
+        SyncRule::ByOwner(column) => column_is_in_doubt([old, new], column, sql),
+        SyncRule::ByParent(column, parent) => column_is_in_doubt([old, new], column, sql)
+            .or_else(|| parent_is_in_doubt(schemas, parent)),
+    })?;
+    Some(format!(
+        "{why}, which could change whose phones get the rows of {}: state its rule again with \
+         PRAGMA {PRAGMA}",
+        new.name
+    ))
+}
+
+fn name_is_passed_on([old, new]: [&Table; 2], schema: &Schema) -> Option<String> {
+    schema.table_named(&old.name).filter(|it| it.id != old.id)?;
+    Some(format!("{} is now called {}, and another table has its name", old.name, new.name))
+}
+
+fn column_is_in_doubt([old, new]: [&Table; 2], id: ColumnId, sql: &str) -> Option<String> {
+    let [was, is] = [old, new].map(|table| table.columns.iter().find(|it| it.id == id));
+    let (was, is) = (&was?.name, &is?.name);
+    let is_passed_on = new.columns.iter().any(|it| it.name.eq_ignore_ascii_case(was));
+    // If a rebuild copies the column twice, nothing says which of the copies is its successor.
+    let has_new_columns =
+        new.columns.iter().any(|it| old.columns.iter().all(|had| had.id != it.id));
+    let is_guess = || has_new_columns && !renames(sql, was);
+    (!was.eq_ignore_ascii_case(is) && (is_passed_on || is_guess())).then(|| {
+        format!("{}.{was} lives on as {is}, but another column may take its place", old.name)
+    })
+}
+
+fn renames(sql: &str, column: &str) -> bool {
+    let tokens = Tokens::new(sql);
+    let is_renamed = |at| tokens.follows(at, &["RENAME", "COLUMN"]) && tokens.is(at + 1, "TO");
+    tokens.all().any(|at| tokens.names(at, column) && is_renamed(at))
+}
+
+fn parent_is_in_doubt([first, schema]: [&Schema; 2], id: TableId) -> Option<String> {
+    let (old, new) = (first.table(id)?, schema.table(id)?);
+    let is_rekeyed = old.primary_key != new.primary_key;
+    name_is_passed_on([old, new], schema)
+        .or_else(|| is_rekeyed.then(|| format!("{} has another primary key", new.name)))
+}
