@@ -42,6 +42,20 @@ def unfollowable(t: Truth, old: int, new: int) -> set[str]:
     return found
 
 
+def ends_at_release(t: Truth, line: Json) -> bool:
+    """Whether a listener with no version was stopped by a release that loses or reuses a name."""
+    said = re.search(r"the release in record (\d+)", line["message"])
+    if not said or line["op"] != "listen" or line["version"]:
+        return False
+    before, after = (t.pasts[line["db"]].state(int(said[1]) - back) for back in (1, 0))
+    if not before or not after:
+        return True
+    old, new = (t.model.plans[it.version] for it in (before, after))
+    is_reused = any(names(old).get(name, it) != it for name, it in names(new).items())
+    is_withdrawal = new["stamp"] != new["version"]
+    return is_reused or is_withdrawal or bool(set(old["tables"]) - set(new["tables"]))
+
+
 def stream_ends(t: Truth) -> None:
     gaps = {it["snapshot"]: it for it in t.of("gap")}
     expired = {it["after"] for it in t.of("no-gap") if it["cause"] == "PAST_RETENTION"}

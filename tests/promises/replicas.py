@@ -12,7 +12,6 @@ from node_process import NodeProcess
 from world import NO_REPLY, STEADY, Client, Database, is_ok, micros, poll
 
 FILES = 5  # on one host
-FAILED_PULL = "Sync(PullFrame("  # how libSQL begins the error of a download
 
 
 @dataclass
@@ -75,9 +74,6 @@ class Host:
         op = ["put", "marks", wid % 3, {"w": wid, "secret": file.db.secret}]
         world.note("intent", wid=wid, db=file.db.id, version=file.version, ops=[op], doomed=False)
         line = self.sync(file, 12, model.statement(world.plans[1], op), wid)
-        # The sync's own line has its error, which says nothing of the write that came before it.
-        if FAILED_PULL in line.get("message", ""):
-            line |= {"code": "OUTCOME_UNKNOWN"}
         world.note("write", line | {"op": "write", "tables": None})
 
     def turn(self) -> None:
@@ -98,7 +94,7 @@ class Host:
 def outcome(answer: Json) -> Json:
     """libSQL gives an edge's error as text, with its JSON inside.
 
-    A passing failure of `GET /info` replaces its `current_generation`, and libSQL quotes it.
+    A failure of `GET /info` replaces its `current_generation`, and libSQL quotes it.
     """
     if "message" not in answer:
         return {"status": 200}

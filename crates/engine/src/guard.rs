@@ -68,7 +68,7 @@ impl Guard {
         self.saw_remnants.take()
     }
 
-    /// Whether a statement since the last call would undo phones' marks. Pushes and dumps only insert them.
+    /// Whether a statement since the last call would change phones' marks, or their table.
     pub fn take_marks_changed(&self) -> bool {
         self.saw_marks_changed.take()
     }
@@ -110,16 +110,18 @@ impl Guard {
             }
         }
         if let AuthAction::Update { table_name, .. }
+        | AuthAction::Insert { table_name }
         | AuthAction::Delete { table_name }
+        | AuthAction::CreateTable { table_name }
+        | AuthAction::CreateVtable { table_name, .. }
+        | AuthAction::CreateView { view_name: table_name }
         | AuthAction::DropTable { table_name }
         | AuthAction::AlterTable { table_name, .. }
         | AuthAction::CreateIndex { table_name, .. }
         | AuthAction::CreateTrigger { table_name, .. } = context.action
         {
-            // SQLite reports the primary key of a new table as an index.
-            let is_key = matches!(context.action, AuthAction::CreateIndex { index_name, .. }
-                if index_name.starts_with("sqlite_"));
-            self.saw_marks_changed.update(|saw| saw || (table_name == SYNC_WRITERS && !is_key));
+            self.saw_marks_changed
+                .update(|saw| saw || table_name.eq_ignore_ascii_case(SYNC_WRITERS));
         }
         if let AuthAction::Function { function_name: "match" } = context.action {
             self.saw_match.set(true);
@@ -195,7 +197,7 @@ impl Guard {
 }
 
 pub const KEEP_MARKS: &str = "tidewater_sync_writers keeps phones' writes from being applied twice, \
-    so it can't be changed or dropped: have your tool leave that table out";
+    so only sync may make, change or drop it: have your tool leave that table out";
 pub const NO_ATTACH: &str =
     "SQL can reach only its own database: use `tidewater db export` for a copy in a file";
 const NO_TEMP: &str = "temporary objects are not available, as connections are shared: \

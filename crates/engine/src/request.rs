@@ -225,6 +225,8 @@ fn rules(request: &SqlRequest, context: &Context<'_>) -> Rules {
         reads_newest: request.version.is_none(),
         locked,
         mends,
+        // A node of 0.5.0 doesn't say that a request is a push.
+        may_mark: request.session.is_of_push() || context.cluster_version.0 < 5,
         may_have_heirs,
     }
 }

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use tidewater_engine::App;
 use tidewater_lake::Database;
-use tidewater_model::schema::{AppVersion, Column, ObjectKind, Schema, Table};
+use tidewater_model::schema::{AppVersion, Column, Schema, Table};
 use tidewater_model::{Code, Result, Version};
 use tidewater_schema::sql::Tokens;
-use tidewater_schema::{Captured, PutAside, sequence_table};
+use tidewater_schema::{Captured, sequence_table};
+pub use tidewater_sync::retyped::definitions;
 
 /// About how much memory a table's definition takes.
 pub fn table_bytes(table: &Table) -> usize {
@@ -90,17 +91,4 @@ fn as_stored(app: &App, stored: &Captured, as_named: bool) -> Option<Table> {
     let (last, without_rowid) = (&known[0], stored.without_rowid);
     let name = if as_named { &last.name } else { &stored.name }.clone();
     Some(Table { name, columns, primary_key, without_rowid, ..last.clone() })
-}
-
-/// The statements that make a schema's tables, and then those that make everything else.
-pub fn definitions(schema: &Schema) -> (Vec<String>, Vec<String>) {
-    let tables = |shadow| schema.tables.iter().filter(move |table| table.shadow == shadow);
-    let objects = schema.objects.iter().filter(|object| !PutAside::is_note(object));
-    let (virtual_tables, others): (Vec<_>, Vec<_>) =
-        objects.partition(|object| object.kind == ObjectKind::VirtualTable);
-    let mut first: Vec<_> = tables(false).map(|table| table.sql.clone()).collect();
-    first.extend(virtual_tables.iter().map(|object| object.sql.clone()));
-    // Unless the connection is loading, a virtual table has made most of its shadow tables.
-    first.extend(tables(true).map(|table| table.sql.replacen("TABLE", "TABLE IF NOT EXISTS", 1)));
-    (first, others.iter().map(|object| object.sql.clone()).collect())
 }

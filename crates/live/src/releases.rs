@@ -1,5 +1,5 @@
-//! Ends the stream of a version's listener at a record that can't be
-//! [expressed](tidewater_schema::following) in that version's tables.
+//! Ends a listener's stream at a record that can't be [expressed](tidewater_schema::following) in the
+//! tables of its version. One that names no version has the tables of the version before each record.
 
 use crate::{Follower, Transaction};
 use std::ops::Range;
@@ -9,7 +9,7 @@ use tidewater_catalog::Sql;
 use tidewater_model::changes::Op;
 use tidewater_model::follow::{Followed, Recall, reload};
 use tidewater_model::record::{Event, Record};
-use tidewater_model::schema::Schema;
+use tidewater_model::schema::{Column, Generated, Schema, Table};
 use tidewater_model::updates::Since;
 use tidewater_model::{Lsn, Result, Version};
 use tidewater_schema::following::tells_row;
@@ -29,7 +29,19 @@ impl Follower {
         if !Arc::ptr_eq(&transaction.schema, stored) {
             check_keys(transaction, (record.version, stored), |_| true)?;
         }
-        if !transaction.has_version || record.event != Event::Upgrade {
+        if record.event != Event::Upgrade {
+            return Ok(());
+        }
+        if !transaction.has_version {
+            for version in Box::pin(self.versions_before(record, before)).await.map(Version) {
+                let (_, schema) = Box::pin(self.schemas_at(version)).await?;
+                if let Some(what) = untold_change((version, &schema), stored) {
+                    return Err(reload(format_args!(
+                        "the release in record {} {what}",
+                        record.lsn
+                    )));
+                }
+            }
             return Ok(());
         }
         // The rows that an upgrade found had the keys and tables of the version before.
@@ -74,6 +86,37 @@ impl Follower {
             _ => None,
         }
     }
+}
+
+/// What a release did to the tables of the version before, if that leaves a listener with wrong rows.
+/// A plain rename or a new column leaves it none, as on an app's stream.
+fn untold_change((version, before): (Version, &Schema), after: &Schema) -> Option<String> {
+    // Only a withdrawal gives a version what an earlier one had dropped.
+    let is_back = |it: &Column| it.added_in <= version;
+    let of_table = |old: &Table| {
+        let name = &old.name;
+        let Some(new) = after.table(old.id) else { return Some(format!("dropped {name}")) };
+        if after.table_named(name).is_some_and(|it| it.id != old.id) {
+            return Some(format!("gave the name {name} to another table"));
+        }
+        if !tells_row(old, new, Op::Delete)
+            || old.primary_key.is_empty() != new.primary_key.is_empty()
+        {
+            return Some(format!("gave {name} another primary key"));
+        }
+        let is_untold = |column: &&Column| {
+            let namesake = old.columns.iter().find(|it| it.name.eq_ignore_ascii_case(&column.name));
+            namesake.is_some_and(|it| it.id != column.id)
+                || (is_back(column) && old.columns.iter().all(|it| it.id != column.id))
+        };
+        let mut sent = new.columns.iter().filter(|it| it.generated != Some(Generated::Virtual));
+        Some(format!("changed what the rows of {name} have under {}", sent.find(is_untold)?.name))
+    };
+    let mut added = after.tables.iter().filter(|it| before.table(it.id).is_none());
+    before.tables.iter().filter(|it| it.is_visible()).find_map(of_table).or_else(|| {
+        let back = added.find(|it| it.is_visible() && it.columns.iter().any(is_back))?;
+        Some(format!("brought back {}", back.name))
+    })
 }
 
 fn check_keys(

@@ -11,6 +11,12 @@ pub const SYNC_WRITERS: &str = "tidewater_sync_writers";
 pub const CREATE_SYNC_WRITERS: &str = "CREATE TABLE IF NOT EXISTS tidewater_sync_writers \
     (writer TEXT, first INTEGER, last INTEGER, rejection TEXT, PRIMARY KEY (writer, first)) \
     WITHOUT ROWID";
+/// The only statements that may write to it. The first adds a row, and the second moves a mark.
+pub const MARKING: [&str; 2] = [
+    "INSERT OR IGNORE INTO tidewater_sync_writers VALUES (?, ?, ?, ?)",
+    "REPLACE INTO tidewater_sync_writers SELECT writer, 0, ?, NULL FROM tidewater_sync_writers
+                     WHERE writer = ? AND first = 0 AND last = ?",
+];
 /// The own table in which Turso's sync clients noted how far they had pushed, up to 0.4.1.
 pub const SYNC_CURSORS: &str = "turso_sync_last_change_id";
 const CREATE_SYNC_CURSORS: &str = "CREATE TABLE IF NOT EXISTS turso_sync_last_change_id \

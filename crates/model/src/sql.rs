@@ -86,6 +86,20 @@ pub struct Session {
     pub pragmas: Vec<(String, i64)>,
 }
 
+/// No `PRAGMA` sets this, and sessions are signed while clients carry them.
+const OF_PUSH: &str = "tidewater_push";
+
+impl Session {
+    /// The session of a request by which sync applies a push. No other may move phones' marks.
+    pub fn of_push() -> Self {
+        Self { pragmas: vec![(OF_PUSH.into(), 1)], ..Self::default() }
+    }
+
+    pub fn is_of_push(&self) -> bool {
+        self.pragmas.iter().any(|it| it.0 == OF_PUSH)
+    }
+}
+
 /// An open transaction. It is random, and void once the term or epoch that it began in ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TransactionId(pub u128);

@@ -1,6 +1,7 @@
 //! Tells whether a write that was made offline, under a version that is no longer served, still means
 //! the same after the releases since then.
 
+use crate::following::is_same_key;
 use crate::plan::Plan;
 use crate::sql::affinity::Affinity;
 use crate::{App, Flow, Lineage};
@@ -48,6 +49,7 @@ impl LaterReleases {
     }
 
     /// A withdrawn version's own release counts too, as its clients wrote what that had made of the rows.
+    /// Any other that was withdrawn does not, since the version before it goes on writing as it did.
     fn work_out(&self, id: TableId) -> Result<Harms> {
         let (app, mut harms) = (&self.app, Harms::default());
         let written = app.version(self.written_at);
@@ -55,8 +57,10 @@ impl LaterReleases {
             harms.to_any_write = Some("that version has no such table".into());
             return Ok(harms);
         };
-        let releases = app.last_standing(self.written_at).0 + 1..=app.newest().0;
-        for release in releases.filter_map(|it| app.version(Version(it))) {
+        let [before, after] =
+            [App::last_standing, App::first_standing].map(|it| it(app, self.written_at));
+        let releases = (before.0 + 1..=after.0).map(Version).chain(app.path(after, app.newest()));
+        for release in releases.filter_map(|it| app.version(it)) {
             if release.version > self.written_at {
                 harms.note_definition(table, &release);
             }
@@ -78,7 +82,10 @@ impl Harms {
 
     fn note_definition(&mut self, table: &Table, release: &AppVersion) {
         let (name, version) = (&table.name, release.version);
-        let now = release.schema.table(table.id).filter(|it| it.primary_key == table.primary_key);
+        let now = release
+            .schema
+            .table(table.id)
+            .filter(|it| is_same_key(&it.primary_key, &table.primary_key));
         let Some(now) = now else {
             let harm = format!("version {version} dropped {name}, or changed its primary key");
             self.to_any_write.get_or_insert(harm);

@@ -114,7 +114,19 @@ impl Keeper {
     async fn follow(&self, lsn: Lsn) -> Result<Follower> {
         let Subject { name, db, version, .. } = self.subject.clone();
         let wanted = Wanted { name, after: Some(lsn), version, db: Some(db), ..Wanted::default() };
-        self.sources.live().await?.follow(wanted).await
+        let live = self.sources.live().await?;
+        match live.follow(wanted.clone()).await {
+            // A database whose upgrade has failed still serves clients that name no version.
+            Err(retired) if retired.code == Code::VersionRetired => {
+                let follower = live.follow(Wanted { version: None, ..wanted }).await?;
+                if Some(follower.standing().version) == version {
+                    Ok(follower)
+                } else {
+                    Err(retired)
+                }
+            }
+            follower => follower,
+        }
     }
 
     /// Returns the last record that the file has taken, once it can take no more.
@@ -149,6 +161,9 @@ impl Keeper {
             };
             let records = match next {
                 Err(error) if error.code == Code::PastRetention => return Ok(reached),
+                Err(error) if error.code == Code::VersionRetired && follower.take().is_some() => {
+                    continue;
+                }
                 // To give up would cost every client a download.
                 Err(error) if error.code.is_transient() => {
                     sleep(RETRY_TIME).await;

@@ -22,6 +22,7 @@ pub mod libsql;
 mod older;
 mod pages;
 pub mod phones;
+pub mod retyped;
 mod shape;
 pub mod turso;
 

@@ -27,13 +27,10 @@ pub async fn generation(synced: &Synced) -> Result<u32> {
 }
 
 /// The body of a reply to `GET /info`. The client takes any status but 200 for an older server, and then spoils its
-/// file by trying another protocol. So a passing failure stands in the number's place, where the client quotes it.
-pub fn info(generation: Result<u32>) -> Result<serde_json::Value> {
-    let generation = match generation {
-        Err(error) if error.code.is_transient() => format!("{}: {error}", error.code.name()).into(),
-        generation => serde_json::Value::from(generation?),
-    };
-    Ok(serde_json::json!({"current_generation": generation}))
+/// file by trying another protocol. So a failure stands in the number's place, where the client quotes it.
+pub fn info(generation: Result<u32>) -> serde_json::Value {
+    let quoted = |error: Error| format!("{}: {error}", error.code.name()).into();
+    serde_json::json!({"current_generation": generation.map_or_else(quoted, serde_json::Value::from)})
 }
 
 pub async fn frames(synced: Synced, (generation, frame): (u32, u32)) -> Result<Frames> {
@@ -70,17 +67,19 @@ pub fn empty_file() -> Vec<u8> {
 }
 
 /// The client syncs after each write, and reports a failure of that as the write's. So no error of a
-/// request for frames may say that it is safe to try again. A lasting one keeps its code, which names the remedy.
-pub fn after_a_write(error: Error) -> Error {
-    if !error.code.is_transient() {
-        let message = format!("{}. If this ended a write, that may have committed", error.message);
-        return error.code.error(message);
-    }
-    Code::OutcomeUnknown.error(format!(
-        "the local file could not be synced ({}). If this ended a write, that may have committed: \
+/// request for frames may say that nothing was applied. This gives the reply's status and its error.
+///
+/// A lasting cause keeps its status, or the client would repeat the request for seconds.
+pub fn after_a_write(cause: Error) -> (u16, Error) {
+    let is_passing = cause.code.is_transient();
+    let status = if is_passing { Code::OutcomeUnknown.http_status() } else { cause.http_status() };
+    let error = Code::OutcomeUnknown.error(format!(
+        "the local file could not be synced ({}{}). If this ended a write, that may have committed: \
          sync, and look before you repeat it",
-        error.message.split(": try again").next().unwrap_or_default()
-    ))
+        if is_passing { String::new() } else { format!("{}: ", cause.code.name()) },
+        cause.message.split(": try again").next().unwrap_or_default()
+    ));
+    (status, error)
 }
 
 pub fn no_raw_pages() -> Error {

@@ -96,7 +96,8 @@ describe("on a healthy cluster", { concurrency: true }, () => {
       (await fetch(db.url + path, { headers })).json();
     const { current_generation: first } = await get("info");
     for (let tries = 0; tries < 5; tries++) {
-      assert.equal((await get(`sync/${first + 1e7}/3/131`)).code, "CONFLICT");
+      const { code, message } = await get(`sync/${first + 1e7}/3/131`);
+      assert.deepEqual([code, message.includes("(CONFLICT: ")], ["OUTCOME_UNKNOWN", true]);
     }
     assert.equal((await get(`sync/${first}/999/1000`)).generation, first + 1);
   });

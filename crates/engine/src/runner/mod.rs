@@ -9,6 +9,7 @@ mod copies;
 mod doubts;
 mod failed;
 mod limited;
+mod marks;
 mod planning;
 mod prepare;
 mod references;
@@ -85,6 +86,8 @@ pub struct Rules {
     pub locked: bool,
     /// The operator may run DDL despite a lock, as the database's upgrade has failed.
     pub mends: bool,
+    /// Whether it may move phones' marks.
+    pub may_mark: bool,
     /// Whether it may read what indexes [keep of deleted rows](crate::remnants).
     pub sees_remnants: bool,
     /// Whether rows that are loaded may be the children of a table that its app has made again.
@@ -185,6 +188,7 @@ impl Runner<'_, '_> {
         if self.host.overflow.get().is_some() && self.is_autocommit() {
             return Err(Stop::from(large::ended()).into());
         }
+        self.check_may_mark(&call.sql)?;
         let hash = TextHash::of(&call.sql);
         let mut statement = match self.take_prepared(hash, &call.sql)? {
             Some(statement) => statement,
@@ -193,7 +197,9 @@ impl Runner<'_, '_> {
                 Ok((statement, Some(pragma))) => return self.pragma(statement, pragma, call),
                 Err(Failure::Statement(error)) if codes::is_plain(&error.code) => {
                     let alter = self.parsing(&call.sql, || AlterColumn::parse(&call.sql))?;
-                    return self.alter_column(&alter.ok_or(error)?);
+                    let alter = alter.ok_or(error)?;
+                    self.check_spares_marks(Kind::Ddl, &call.sql)?;
+                    return self.alter_column(&alter);
                 }
                 Err(failure) => return Err(failure),
             },

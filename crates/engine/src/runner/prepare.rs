@@ -35,7 +35,7 @@ impl Runner<'_, '_> {
             let message = format!("the statement is over {mib} MiB: split it, or use arguments");
             return Err(Code::TooLarge.error(message).into());
         }
-        let is_exact = self.connection.key.settings.loading;
+        let (as_sent, is_exact) = (sql, self.connection.key.settings.loading);
         let lens = self.host.capture.borrow().lens.clone().filter(|_| !is_exact);
         let (kind, sql) = self.parsing(sql, || {
             let (kind, sql) = syntax::classify(sql)?;
@@ -70,9 +70,7 @@ impl Runner<'_, '_> {
             }
         };
 
-        if guard.take_marks_changed() && !is_exact {
-            return Err(Code::BadRequest.error(crate::guard::KEEP_MARKS).into());
-        }
+        self.check_spares_marks(kind, as_sent)?;
         let (kind, writes) = match (kind, pragma) {
             (_, Some(Handling::Store)) => (Kind::Ddl, true),
             (_, Some(handling)) => {

@@ -37,16 +37,20 @@ impl Databases {
     ) -> Result<Response> {
         let call = Call { databases: self, target, token: Headers::from(&head.headers).bearer() };
         let may_end_a_write = matches!(path, SyncPath::Frames { .. }) && head.method == Method::GET;
-        call.rights().map_err(|it| if may_end_a_write { libsql::after_a_write(it) } else { it })?;
+        match call.rights() {
+            Err(cause) if may_end_a_write => return Ok(after_a_write(cause)),
+            rights => rights?,
+        };
         let mut response = match (path, &head.method) {
             _ if target.moment.is_some() => return Err(no_past()),
             (SyncPath::Frames { .. }, &Method::POST) => return Err(libsql::no_raw_pages()),
             (SyncPath::Frames { generation, first }, &Method::GET) => {
                 let frames =
                     async { libsql::frames(call.admit().await?, (generation, first)).await };
-                match frames.await.map_err(libsql::after_a_write)? {
-                    Frames::Transaction(frames) => binary(self.download(call.token, frames)),
-                    Frames::End { generation } => {
+                match frames.await {
+                    Err(cause) => after_a_write(cause),
+                    Ok(Frames::Transaction(frames)) => binary(self.download(call.token, frames)),
+                    Ok(Frames::End { generation }) => {
                         let body = json!({"generation": generation});
                         respond::json(StatusCode::BAD_REQUEST, body.to_string())
                     }
@@ -54,7 +58,7 @@ impl Databases {
             }
             (SyncPath::Info, &Method::GET) => {
                 let generation = async { libsql::generation(&call.admit().await?).await };
-                respond::json(StatusCode::OK, libsql::info(generation.await)?.to_string())
+                respond::json(StatusCode::OK, libsql::info(generation.await).to_string())
             }
             (SyncPath::Export, &Method::GET) => binary(libsql::empty_file().into()),
             _ => return Err(no_such_path()),
@@ -93,6 +97,12 @@ impl Call<'_> {
         let subject = Subject { name: wanted.name, db, history, version, features };
         Ok(Synced { router: databases.router.clone(), subject, lsn: position.lsn })
     }
+}
+
+fn after_a_write(cause: Error) -> Response {
+    let (status, error) = libsql::after_a_write(cause);
+    let status = StatusCode::from_u16(status).expect("every code has a valid status");
+    respond::json(status, error.to_json())
 }
 
 pub fn no_past() -> Error {

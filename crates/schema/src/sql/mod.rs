@@ -5,6 +5,7 @@ pub(crate) mod copy;
 pub mod definition;
 pub mod effort;
 pub(crate) mod insert;
+pub mod json_reads;
 pub(crate) mod stars;
 pub mod tokens;
 pub(crate) mod type_tests;

@@ -1,21 +1,23 @@
 //! One table as a phone makes it, so that it holds every row that the home may have, exactly.
 //!
-//! `shown` is the table in the phone's version, and `stored` is the same table in the database's version,
-//! unless that has dropped it.
+//! `shown` is the table in the phone's version, and `stored` is the same table as the database keeps it.
+//! That is as the last version that had it declared it, if a later one has dropped it.
 
-use tidewater_model::ColumnId;
-use tidewater_model::schema::Table;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tidewater_model::schema::{AppVersion, Column, ObjectKind, Schema, Table};
+use tidewater_model::{ColumnId, TableId, Version};
+use tidewater_schema::App;
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::definition::{ClauseKind, ColumnDefinition, TableDefinition};
 use tidewater_schema::sql::tokens::Span;
-use tidewater_schema::sql::{Tokens, commas, quote};
+use tidewater_schema::sql::{Tokens, commas, mentions, quote, target};
 
 /// All that decides which rows a primary key takes for the same.
 #[derive(PartialEq)]
 pub struct PrimaryKey {
-    columns: Vec<ColumnId>,
-    collations: Vec<String>,
-    affinities: Vec<Affinity>,
+    /// The affinity and the collation of each of its columns. Their order makes no difference.
+    columns: BTreeMap<ColumnId, (Affinity, String)>,
     pub is_rowid: bool,
 }
 
@@ -25,51 +27,62 @@ impl PrimaryKey {
         let definition = TableDefinition::new(&tokens);
         let columns = table.columns.iter().zip(&definition.columns);
         let in_key = Vec::from_iter(columns.filter(|it| table.primary_key.contains(&it.0.id)));
-        let clause = definition.constraints.iter().filter(|it| it.0 == ClauseKind::PrimaryKey);
-        let spans = in_key.iter().filter_map(|it| it.1.clause(ClauseKind::Collate));
-        let words = spans.chain(clause.map(|it| it.1.clone())).flatten();
-        let collations = words.filter(|at| tokens.is(*at, "COLLATE")).map(|at| tokens.name(at + 1));
+        let comparison = |(column, declared): &(&Column, &ColumnDefinition)| {
+            let own = declared.clause(ClauseKind::Collate).map(|it| it.end - 1);
+            let name = collation_in_key(&tokens, &definition, column).or(own);
+            let collation = name.map_or("binary".into(), |at| tokens.name(at).to_ascii_lowercase());
+            (column.id, (Affinity::of(&column.declared_type, definition.strict), collation))
+        };
         let descends = |it: &ColumnDefinition| {
             it.clause(ClauseKind::PrimaryKey).into_iter().flatten().any(|at| tokens.is(at, "DESC"))
         };
         Self {
-            columns: table.primary_key.clone(),
-            collations: collations.map(|it| it.to_ascii_lowercase()).collect(),
-            affinities: in_key
-                .iter()
-                .map(|it| Affinity::of(&it.0.declared_type, definition.strict))
-                .collect(),
+            columns: in_key.iter().map(comparison).collect(),
             is_rowid: !table.without_rowid
                 && matches!(in_key[..], [(column, declared)]
                     if column.declared_type.eq_ignore_ascii_case("INTEGER") && !descends(declared)),
         }
     }
+
+    /// For a key of one column.
+    pub fn collation(&self) -> &str {
+        self.columns.values().next().map_or("binary", |it| &it.1)
+    }
+}
+
+/// The token that names a column's collation in the table's `PRIMARY KEY` clause, if that states one.
+fn collation_in_key(tokens: &Tokens, table: &TableDefinition, column: &Column) -> Option<usize> {
+    let clause = table.constraints.iter().find(|it| it.0 == ClauseKind::PrimaryKey)?;
+    let listed = tokens.list(tokens.inside(clause.1.clone().find(|at| tokens.is(*at, "("))?));
+    let mut words = listed.into_iter().filter(|it| tokens.names(it.start, &column.name)).flatten();
+    words.rfind(|at| tokens.is(*at, "COLLATE")).map(|at| at + 1)
 }
 
 /// The condition that finds a row by its primary key, under the key's own collations.
 pub fn key_test(table: &Table) -> String {
     let tokens = Tokens::new(&table.sql);
-    let mut constraints = TableDefinition::new(&tokens).constraints.into_iter();
-    let clause = constraints.find(|it| it.0 == ClauseKind::PrimaryKey);
-    let open = clause.and_then(|mut it| it.1.find(|at| tokens.is(*at, "(")));
-    let listed = open.map(|at| tokens.list(tokens.inside(at))).unwrap_or_default();
+    let definition = TableDefinition::new(&tokens);
     let term = |id: &ColumnId| {
-        let name = &table.columns.iter().find(|it| it.id == *id)?.name;
-        let mut words = listed.iter().filter(|it| tokens.names(it.start, name)).cloned().flatten();
-        let collation =
-            words.rfind(|at| tokens.is(*at, "COLLATE")).map(|at| tokens.text(at..at + 2));
-        Some(format!("{} = ? {}", quote(name), collation.unwrap_or_default()).trim_end().to_owned())
+        let column = table.columns.iter().find(|it| it.id == *id)?;
+        let collation = collation_in_key(&tokens, &definition, column);
+        let collation = collation.map(|at| format!(" {}", tokens.text(at - 1..at + 1)));
+        Some(format!("{} = ?{}", quote(&column.name), collation.unwrap_or_default()))
     };
     Vec::from_iter(table.primary_key.iter().filter_map(term)).join(" AND ")
 }
 
+/// The last version that has the table, from the phone's to the database's.
+pub fn last_with(app: &App, [phones, last]: [Version; 2], id: TableId) -> Option<Arc<AppVersion>> {
+    app.between(phones, last).rfind(|it| it.schema.table(id).is_some())
+}
+
 /// Whether the phone's version has a primary key that tells the stored rows apart.
-pub fn has_key(shown: &Table, stored: Option<&Table>) -> bool {
-    let is_kept = |stored: &Table| {
+pub fn has_key(shown: &Table, stored: &Table) -> bool {
+    let is_kept = || {
         PrimaryKey::of(shown) == PrimaryKey::of(stored)
             && (!shown.without_rowid || has_no_null_keys(stored))
     };
-    !shown.primary_key.is_empty() && stored.is_none_or(|it| it.sql == shown.sql || is_kept(it))
+    !shown.primary_key.is_empty() && (stored.sql == shown.sql || is_kept())
 }
 
 fn has_no_null_keys(table: &Table) -> bool {
@@ -84,7 +97,7 @@ fn required_columns(table: &Table) -> Vec<ColumnId> {
 }
 
 /// Why a phone may not write to the table, if so, with the remedy.
-pub fn read_only(shown: &Table, stored: Option<&Table>) -> Option<String> {
+pub fn read_only(shown: &Table, stored: &Table) -> Option<String> {
     let reuses_ids = |table: &Table| {
         let tokens = Tokens::new(&table.sql);
         PrimaryKey::of(table).is_rowid && !tokens.all().any(|at| tokens.is(at, "AUTOINCREMENT"))
@@ -93,7 +106,7 @@ pub fn read_only(shown: &Table, stored: Option<&Table>) -> Option<String> {
         "it has no primary key: give it one, such as a random text id"
     } else if !has_key(shown, stored) {
         "a later version has changed its primary key: update the app"
-    } else if reuses_ids(shown) || stored.is_some_and(reuses_ids) {
+    } else if reuses_ids(shown) || reuses_ids(stored) {
         "its INTEGER PRIMARY KEY can give a deleted row's id to a new row: add AUTOINCREMENT to \
          it, or use a random text id"
     } else {
@@ -108,17 +121,21 @@ pub fn resolves_conflicts(table: &Table) -> bool {
     tokens.all().any(|at| tokens.is(at, "ON") && tokens.is(at + 1, "CONFLICT"))
 }
 
+/// Whether two of the table's rows can clash in more than its primary key.
+pub fn has_other_keys(schema: &Schema, table: &Table) -> bool {
+    let mut indexes = schema.objects.iter().filter(|it| it.kind == ObjectKind::Index);
+    mentions(&table.sql, "UNIQUE")
+        || indexes.any(|it| {
+            target(&it.sql).eq_ignore_ascii_case(&table.name) && mentions(&it.sql, "UNIQUE")
+        })
+}
+
 /// The `CREATE TABLE`, and an index for each of its `UNIQUE` constraints.
-pub fn for_phone(
-    shown: &Table,
-    stored: Option<&Table>,
-    retyped: &[ColumnId],
-) -> (String, Vec<String>) {
+pub fn for_phone(shown: &Table, stored: &Table, retyped: &[ColumnId]) -> (String, Vec<String>) {
     let tokens = Tokens::new(&shown.sql);
     let definition = TableDefinition::new(&tokens);
-    let required = stored.map(required_columns).unwrap_or_default();
-    let is_strict = definition.strict
-        && stored.is_none_or(|it| TableDefinition::new(&Tokens::new(&it.sql)).strict);
+    let required = required_columns(stored);
+    let is_strict = definition.strict && TableDefinition::new(&Tokens::new(&stored.sql)).strict;
     let has_key = has_key(shown, stored);
     let (mut parts, mut unique) = (Vec::new(), Vec::new());
     let mut keep = |(kind, span): &(ClauseKind, Span), column: Option<(ColumnId, &str)>| {
@@ -139,10 +156,11 @@ pub fn for_phone(
     for (column, declared) in shown.columns.iter().zip(&definition.columns) {
         let end = declared.clauses.first().map_or(declared.span.end, |it| it.1.start);
         let is_any = definition.strict && column.declared_type.eq_ignore_ascii_case("ANY");
-        let mut words = vec![match is_any || retyped.contains(&column.id) {
-            true => quote(&column.name) + if is_strict { " ANY" } else { "" },
-            false => tokens.text(declared.span.start..end).to_owned(),
-        }];
+        let mut words =
+            vec![match is_any || (retyped.contains(&column.id) && column.generated.is_none()) {
+                true => quote(&column.name) + if is_strict { " ANY" } else { "" },
+                false => tokens.text(declared.span.start..end).to_owned(),
+            }];
         let clauses = declared.clauses.iter();
         words.extend(clauses.filter_map(|it| keep(it, Some((column.id, &column.name)))));
         parts.push(words.join(" "));
@@ -154,7 +172,12 @@ pub fn for_phone(
         format!("CREATE UNIQUE INDEX tidewater_unique_{}_{place} ON {name}({columns})", shown.id)
     };
     let sql = format!("CREATE TABLE {name}({}){}", commas(parts), commas(options.iter().flatten()));
-    (sql, unique.into_iter().enumerate().map(index).collect())
+    // `VACUUM` renumbers the rows of a table that has no index, and pulls find these by their rowids.
+    let keeping_rowids = (!has_key).then(|| {
+        let column = quote(&shown.columns[0].name);
+        format!("CREATE INDEX tidewater_rowids_{} ON {name}({column}) WHERE 0", shown.id)
+    });
+    (sql, unique.into_iter().enumerate().map(index).chain(keeping_rowids).collect())
 }
 
 fn without_conflict_clause(tokens: &Tokens, clause: Span) -> String {

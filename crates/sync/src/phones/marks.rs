@@ -8,7 +8,7 @@ use super::values::SAFE_INTEGER;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use tidewater_model::schema::SYNC_WRITERS;
+use tidewater_model::schema::{MARKING, SYNC_WRITERS};
 use tidewater_model::sql::{Rows, Statement};
 use tidewater_model::{Code, Result, Value};
 
@@ -126,25 +126,16 @@ impl Marks {
     /// if another request has moved the mark since it was read.
     pub fn record(&mut self, writer: &Writer, seq: Seq, why: Option<&Rejection>) -> Vec<Statement> {
         let mark = self.by_writer.insert(writer.clone(), seq.0).unwrap_or_default();
-        let id = Value::from(&*writer.0);
+        let (id, [add_row, move_mark]) = (Value::from(&*writer.0), MARKING);
         let insert = |numbers: RangeInclusive<i64>, why: Option<&Rejection>| {
             let why =
                 why.map_or(Value::Null, |it| serde_json::json!(it).to_string().as_str().into());
             let args = vec![id.clone(), (*numbers.start()).into(), (*numbers.end()).into(), why];
-            Statement::new(
-                format!("INSERT OR IGNORE INTO {SYNC_WRITERS} VALUES (?, ?, ?, ?)"),
-                args,
-            )
+            Statement::new(add_row, args)
         };
         let mut statements = vec![match mark {
             0 => insert(0..=seq.0, None),
-            _ => Statement::new(
-                format!(
-                    "REPLACE INTO {SYNC_WRITERS} SELECT writer, 0, ?, NULL FROM {SYNC_WRITERS}
-                     WHERE writer = ? AND first = 0 AND last = ?"
-                ),
-                vec![seq.0.into(), id.clone(), mark.into()],
-            ),
+            _ => Statement::new(move_mark, vec![seq.0.into(), id.clone(), mark.into()]),
         }];
         let skipped = (mark + 1 < seq.0).then(|| {
             let why = "a later transaction of the same writer reached the home first";

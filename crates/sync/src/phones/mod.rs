@@ -11,9 +11,11 @@ mod holdings;
 mod lines;
 mod marks;
 mod ops;
+mod orphans;
 mod own_rows;
 mod owner;
 mod permits;
+mod portable;
 mod pull;
 mod push;
 mod schema;
@@ -157,7 +159,7 @@ impl Phones {
         (of_file == self.identity(db)).then_some(()).ok_or_else(of_another_database)
     }
 
-    /// All versions of the database's app. There are none if it has no app.
+    /// The versions of the database's app that it has or is due to get. There are none if it has no app.
     async fn app(&self, caller: &Caller, standing: &Standing) -> Result<App> {
         let Some(id) = standing.app else { return Ok(App::default()) };
         let fetch = async {
@@ -173,6 +175,8 @@ impl Phones {
                 next = page.last().ok_or_else(lacking)?.version.next();
                 versions.extend(page);
             }
+            // The home also has the releases that are staged for other databases.
+            versions.retain(|it| it.version <= standing.newest.0);
             Ok(App::from_iter(versions))
         };
         self.0.apps.get_or_insert_async(&(id, standing.newest), fetch).await
@@ -182,7 +186,7 @@ impl Phones {
 fn of_another_database() -> Error {
     Code::Conflict.error(
         "the local file was synced with another database, which may have had this name: \
-         sync to a new file",
+         call rejoin() to go on with this one, or sync to a new file",
     )
 }
 

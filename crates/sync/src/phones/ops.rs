@@ -1,9 +1,9 @@
 //! Spells a pushed operation in SQL, under the names that its ids have in the version that runs it.
 
-use super::definition::{key_test, read_only, resolves_conflicts};
+use super::definition::{has_other_keys, key_test, last_with, read_only, resolves_conflicts};
 use super::marks::{Reason, Rejection};
 use super::owner::Ruling;
-use super::permits::{Permit, Permits, not_shared};
+use super::permits::{Keys, Permit, Permits, not_shared};
 use super::schema::is_synced;
 use super::values::Sent;
 use serde::Deserialize;
@@ -11,9 +11,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Schema, Table};
 use tidewater_model::sql::Statement;
-use tidewater_model::{ColumnId, Result, TableId, Value};
-use tidewater_schema::LaterReleases;
+use tidewater_model::{ColumnId, Result, TableId, Value, Version};
 use tidewater_schema::sql::{commas, quote};
+use tidewater_schema::{App, LaterReleases};
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -31,94 +31,182 @@ pub struct Operation {
     pub key: Vec<Sent>,
     #[serde(default)]
     pub set: BTreeMap<ColumnId, Sent>,
+    /// An insert or an update ran with `OR REPLACE`.
+    #[serde(default)]
+    pub or_replace: bool,
+    /// A delete is of a row that was in the way of the next such write.
+    #[serde(default)]
+    displaced: bool,
+}
+
+impl Operation {
+    /// The key by which it finds its row, or else the one that it inserts.
+    pub fn key_in(&self, table: &Table) -> Vec<&Value> {
+        match self.op {
+            Verb::Insert => {
+                table.primary_key.iter().filter_map(|id| Some(&self.set.get(id)?.0)).collect()
+            }
+            _ => self.key.iter().map(|it| &it.0).collect(),
+        }
+    }
 }
 
 /// What the transactions of one version are written with.
 pub struct Speller {
+    pub app: App,
     /// The version that runs them, if the database has an app.
     pub spoken: Option<Arc<AppVersion>>,
-    /// The later ones that the database has, or may have by the time that they run.
-    pub stored: Vec<Arc<AppVersion>>,
+    /// The one that the database has, and the one that it may have by the time that they run.
+    pub stored: [Version; 2],
     pub own: Arc<Schema>,
     /// It is set if their own version is no longer served.
     pub later: Option<LaterReleases>,
     /// For a user's token: the user, and the rules if the database has an app.
     pub user: Option<(Arc<str>, Option<Ruling>)>,
+    /// The keys that have children in tables which the spoken version can't read.
+    pub with_hidden_children: Keys,
     /// For each table that has been met, how it is written or why it can't be.
-    pub met: BTreeMap<TableId, Result<Clauses, Rejection>>,
+    pub met: BTreeMap<TableId, Result<Admitted, Rejection>>,
 }
 
 pub struct Spelled {
-    pub statement: Statement,
     pub permits: Vec<Permit>,
+    pub trial: Option<Trial>,
+    /// A displaced row has none. The write that follows removes it, and so fires no delete trigger.
+    pub statement: Option<Statement>,
+}
+
+/// Finds out whether a write would meet a row that it may not replace, and is then rolled back.
+///
+/// To add `OR ABORT` to the write itself would also override the clauses in the table's triggers.
+pub struct Trial {
+    /// The last is the write, with `OR IGNORE`.
+    pub statements: Vec<Statement>,
+    /// It holds after them if no row was in the way.
+    pub condition: Statement,
 }
 
 #[derive(Clone)]
-pub struct Clauses {
-    /// What follows `INSERT` or `UPDATE`.
-    or: &'static str,
+pub struct Admitted {
     /// Finds a row by its key.
     test: String,
+    resolves_conflicts: bool,
+    /// Whether an insert could meet a row with another key. It is found out only for a user's token.
+    has_other_keys: bool,
 }
 
 impl Speller {
-    /// One statement for each operation, with what must hold before it, unless the transaction must be rejected.
+    /// The SQL for each operation, with what must hold before it, unless the transaction must be rejected.
     pub fn spell_all(&mut self, ops: &[Operation]) -> Result<Result<Vec<Spelled>, Rejection>> {
-        let mut statements = Vec::new();
-        for (place, it) in ops.iter().enumerate() {
+        let (mut all, mut displacing) = (Vec::<Spelled>::new(), Vec::new());
+        for (place, (it, is_displaced)) in ops.iter().zip(are_displaced(ops)).enumerate() {
             let later = self.later.as_mut().filter(|_| it.table.belongs_to_app());
             let columns = Vec::from_iter(it.set.keys().copied());
             let harm = later.map(|later| later.harm_to(it.table, &columns, it.op != Verb::Update));
             let harm = harm.transpose()?.flatten().map(|why| Reason::SchemaChanged.because(why));
-            match harm.map_or_else(|| self.spell(it), Err) {
-                Ok(statement) => statements.push(Spelled { statement, permits: Vec::new() }),
+            let mut spelled = match harm.map_or_else(|| self.spell(it), Err) {
+                Ok(spelled) => spelled,
                 Err(why) => return Ok(Err(Rejection { op: Some(place), ..why })),
+            };
+            if is_displaced {
+                displacing.extend(spelled.statement.take());
+            } else {
+                let deletes = std::mem::take(&mut displacing);
+                spelled
+                    .trial
+                    .iter_mut()
+                    .for_each(|it| drop(it.statements.splice(..0, deletes.clone())));
             }
+            all.push(spelled);
         }
-        let Some((user, rules)) = &self.user else { return Ok(Ok(statements)) };
+        let Some((user, rules)) = &self.user else { return Ok(Ok(all)) };
         let Some((rules, spoken)) = rules.as_ref().zip(self.spoken.as_ref()) else {
-            return Ok(if ops.is_empty() { Ok(statements) } else { Err(not_shared()) });
+            return Ok(if ops.is_empty() { Ok(all) } else { Err(not_shared()) });
         };
-        let mut permits = Permits::new(user, rules, &spoken.schema, ops);
-        for (place, (it, spelled)) in ops.iter().zip(&mut statements).enumerate() {
+        let mut permits =
+            Permits::new(user, rules, &spoken.schema, ops, &self.with_hidden_children);
+        for (place, (it, spelled)) in ops.iter().zip(&mut all).enumerate() {
             match permits.of(it) {
                 Ok(needed) => spelled.permits = needed,
                 Err(why) => return Ok(Err(Rejection { op: Some(place), ..why })),
             }
         }
-        Ok(Ok(statements))
+        Ok(Ok(all))
     }
 
-    fn spell(&mut self, operation: &Operation) -> Result<Statement, Rejection> {
-        let Operation { op, table: id, key, set } = operation;
-        let table = self.spoken.iter().map(|it| &it.schema).chain([&*self.own]);
-        let table = table.filter_map(|it| it.table(*id)).find(|it| is_synced(it));
+    fn spell(&mut self, operation: &Operation) -> Result<Spelled, Rejection> {
+        let (spoken, own, id) = (self.spoken.clone(), self.own.clone(), operation.table);
+        let table = spoken.iter().map(|it| &it.schema).chain([&*own]);
+        let table = table.filter_map(|it| it.table(id)).find(|it| is_synced(it));
         let table =
             table.ok_or_else(|| Reason::SchemaChanged.because("its table no longer exists"))?;
-        let Clauses { or, test } =
-            self.met.entry(*id).or_insert_with(|| admit(table, &self.stored)).clone()?;
-        let column = |id: &ColumnId| match table.columns.iter().find(|it| it.id == *id) {
-            Some(column) => Ok(quote(&column.name)),
-            None => Err(Reason::SchemaChanged
-                .because(format!("a column of {} that it writes no longer exists", table.name))),
-        };
-        let columns = set.keys().map(column).collect::<Result<Vec<_>, _>>()?;
+        if !self.met.contains_key(&id) {
+            self.met.insert(id, self.admit(table));
+        }
+        let Admitted { test, resolves_conflicts, has_other_keys } = self.met[&id].clone()?;
+        let (columns, values) = assigned(operation, table)?;
         check_form(operation, table)?;
-        let (name, assignments) =
-            (quote(&table.name), columns.iter().map(|it| format!("{it} = ?")));
-        let (sql, args) = match op {
+        let name = quote(&table.name);
+        let key = Vec::from_iter(operation.key_in(table).into_iter().cloned());
+        let delete = || Statement::new(format!("DELETE FROM {name} WHERE {test}"), key.clone());
+        let write = |or: &str| match operation.op {
             Verb::Insert => {
-                let values = commas(vec!["?"; columns.len()]);
-                let sql = format!("INSERT{or} INTO {name}({}) VALUES ({values})", commas(&columns));
-                (sql, Vec::from_iter(set.values()))
+                let slots = commas(vec!["?"; columns.len()]);
+                let sql = format!("INSERT{or} INTO {name}({}) VALUES ({slots})", commas(&columns));
+                Statement::new(sql, values.clone())
             }
             Verb::Update => {
-                let sql = format!("UPDATE{or} {name} SET {} WHERE {test}", commas(assignments));
-                (sql, set.values().chain(key).collect())
+                let assignments = commas(columns.iter().map(|it| format!("{it} = ?")));
+                let sql = format!("UPDATE{or} {name} SET {assignments} WHERE {test}");
+                Statement::new(sql, [&values[..], &key].concat())
             }
-            Verb::Delete => (format!("DELETE FROM {name} WHERE {test}"), key.iter().collect()),
+            Verb::Delete => delete(),
         };
-        Ok(Statement::new(sql, args.into_iter().map(|it| it.0.clone()).collect()))
+        let rules = self.user.as_ref().and_then(|it| it.1.as_ref());
+        let has_owners = rules.is_some_and(|it| it.has_owners(id));
+        let needs_trial = match (operation.op, operation.or_replace) {
+            (Verb::Delete, _) => false,
+            (_, false) => resolves_conflicts,
+            (Verb::Insert, true) => has_owners && has_other_keys,
+            (Verb::Update, true) => has_owners,
+        };
+        let trial = needs_trial.then(|| match operation.op {
+            Verb::Insert => Trial {
+                statements: Vec::from_iter(
+                    operation.or_replace.then(delete).into_iter().chain([write(" OR IGNORE")]),
+                ),
+                condition: Statement::new("changes() = 1", Vec::new()),
+            },
+            _ => Trial {
+                statements: vec![write(" OR IGNORE")],
+                condition: Statement::new(
+                    format!("changes() = 1 OR NOT EXISTS (SELECT 1 FROM {name} WHERE {test})"),
+                    key.clone(),
+                ),
+            },
+        });
+        let statement = Some(write(if operation.or_replace { " OR REPLACE" } else { "" }));
+        Ok(Spelled { permits: Vec::new(), trial, statement })
+    }
+
+    fn admit(&self, table: &Table) -> Result<Admitted, Rejection> {
+        let spoken = self.spoken.iter().filter(|_| table.id.belongs_to_app());
+        let keeping = spoken.flat_map(|it| {
+            self.stored
+                .map(|last| last_with(&self.app, [it.version, last.max(it.version)], table.id))
+        });
+        let keeping = Vec::from_iter(keeping.flatten());
+        let stored = keeping.iter().filter_map(|it| Some((&it.schema, it.schema.table(table.id)?)));
+        let mut forms = stored.clone().map(|it| it.1).chain([table]);
+        match forms.clone().find_map(|stored| read_only(table, stored)) {
+            Some(why) => Err(Reason::NotWritable.because(why)),
+            None => Ok(Admitted {
+                test: key_test(table),
+                resolves_conflicts: forms.any(resolves_conflicts),
+                has_other_keys: self.user.is_some() && { stored }
+                    .any(|(schema, table)| has_other_keys(schema, table)),
+            }),
+        }
     }
 
     /// The database's own tables that have been spelled so far. A client may change them at any time.
@@ -127,16 +215,32 @@ impl Speller {
     }
 }
 
-/// `OR ABORT` also overrides the clauses in triggers, so only a table that would replace a row gets it.
-fn admit(table: &Table, later: &[Arc<AppVersion>]) -> Result<Clauses, Rejection> {
-    let mut forms = later.iter().filter_map(|it| it.schema.table(table.id)).chain([table]);
-    match forms.clone().find_map(|stored| read_only(table, Some(stored))) {
-        Some(why) => Err(Reason::NotWritable.because(why)),
-        None => Ok(Clauses {
-            or: if forms.any(resolves_conflicts) { " OR ABORT" } else { "" },
-            test: key_test(table),
-        }),
+/// For each operation, whether it is a delete that a write with `OR REPLACE` is about to carry out.
+fn are_displaced(ops: &[Operation]) -> Vec<bool> {
+    let (mut found, mut replacing) = (vec![false; ops.len()], None);
+    for (place, it) in ops.iter().enumerate().rev() {
+        found[place] = it.op == Verb::Delete && it.displaced && replacing == Some(it.table);
+        if !found[place] {
+            replacing = (it.or_replace && it.op != Verb::Delete).then_some(it.table);
+        }
     }
+    found
+}
+
+/// The quoted names of the columns that it writes, and their values.
+fn assigned(operation: &Operation, table: &Table) -> Result<(Vec<String>, Vec<Value>), Rejection> {
+    let mut assigned = (Vec::new(), Vec::new());
+    for (id, value) in &operation.set {
+        let column = table.columns.iter().find(|it| it.id == *id).ok_or_else(|| {
+            Reason::SchemaChanged
+                .because(format!("a column of {} that it writes no longer exists", table.name))
+        })?;
+        // A phone that can't compute a generated column has a plain one, and sends it with each insert.
+        if column.generated.is_none() || operation.op != Verb::Insert {
+            assigned.extend([(quote(&column.name), value.0.clone())]);
+        }
+    }
+    Ok(assigned)
 }
 
 fn check_form(Operation { op, key, set, .. }: &Operation, table: &Table) -> Result<(), Rejection> {

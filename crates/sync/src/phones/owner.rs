@@ -28,6 +28,22 @@ impl Ruling {
         Ok(Self { rules, versions: [earlier, vec![ruling]].concat() })
     }
 
+    pub fn version(&self) -> Version {
+        self.versions[self.versions.len() - 1].version
+    }
+
+    pub fn has_owners(&self, table: TableId) -> bool {
+        matches!(self.rules.0.get(&table), Some(SyncRule::ByOwner(_) | SyncRule::ByParent(..)))
+    }
+
+    /// The tables whose rows go with this one's, each with its column that has the parent's key.
+    pub fn children_of(&self, table: TableId) -> impl Iterator<Item = (TableId, ColumnId)> {
+        self.rules.0.iter().filter_map(move |(child, rule)| match *rule {
+            SyncRule::ByParent(column, parent) if parent == table => Some((*child, column)),
+            _ => None,
+        })
+    }
+
     /// Whether a step of the phone's version compares values as its table is stored. The last version
     /// that has the table decides that, even if a later one has dropped it.
     fn agrees_with(&self, step: &OwnerStep<'_>, is_parent: bool) -> bool {

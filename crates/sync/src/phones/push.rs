@@ -4,14 +4,16 @@
 //! of two requests with the same transaction only one can decide it, and the other reads the outcome.
 
 use super::marks::{Marks, Reason, Rejection, Seq, Writer};
-use super::ops::{Operation, Spelled, Speller, Verb};
+use super::ops::{Operation, Spelled, Speller, Trial, Verb};
 use super::owner::Ruling;
 use super::permits::not_owned;
 use super::{Caller, Phones, check_count};
 use serde::Deserialize;
 use serde_json::json;
 use tidewater_model::schema::{CREATE_SYNC_WRITERS, SYNC_WRITERS};
-use tidewater_model::sql::{Command, Condition, Output, SqlError, SqlRequest, Statement, Step};
+use tidewater_model::sql::{
+    Command, Condition, Output, Session, SqlError, SqlRequest, Statement, Step,
+};
 use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{Code, Error, Result, Version};
 use tidewater_schema::LaterReleases;
@@ -106,6 +108,9 @@ impl Phones {
     /// Runs the first transaction, and those after it that are undecided and of the same version.
     async fn run(&self, caller: &Caller, all: &[Transaction], marks: &mut Marks) -> Result<Ran> {
         let mut speller = self.speller(caller, all[0].version).await?;
+        let ops = all.iter().take_while(|it| it.version == all[0].version).flat_map(|it| &it.ops);
+        speller.with_hidden_children =
+            speller.find_hidden_children(caller, Vec::from_iter(ops)).await?;
         let mut batch = Batch::default();
         for (place, it) in all.iter().enumerate() {
             if it.version != all[0].version || marks.outcome(&it.writer, it.seq).is_some() {
@@ -126,13 +131,19 @@ impl Phones {
             let probes =
                 permits.map(|it| it.or_at_start.clone().map(|it| batch.probe(required(it))));
             let mut probes = Vec::from_iter(probes).into_iter();
-            for (op, Spelled { statement, permits }) in statements.into_iter().enumerate() {
+            for (op, Spelled { permits, trial, statement }) in statements.into_iter().enumerate() {
                 for (permit, probe) in permits.into_iter().zip(&mut probes) {
                     batch.add_unless(probe, required(permit.condition), Role::Permit(place, op));
                 }
+                if let Some(trial) = trial {
+                    batch.try_out(trial, place, op);
+                }
+                let Some(statement) = statement else { continue };
                 batch.add(statement, Role::Write(place, Some(op)));
-                if it.ops[op].op != Verb::Delete {
-                    batch.add(changed_one_row(), Role::Count(place, op, it.ops[op].op));
+                match it.ops[op].op {
+                    // Only a release that has just changed the table's key lets it meet more rows.
+                    Verb::Delete => batch.add(bare(&requiring("changes() <= 1")), Role::Guard),
+                    verb => batch.add(changed_one_row(), Role::Count(place, op, verb)),
                 }
             }
             batch.add(bare("COMMIT"), Role::Write(place, None));
@@ -151,12 +162,12 @@ impl Phones {
         let later = (!is_served).then(|| LaterReleases::after(&app, version));
         let spoken =
             if is_served { version } else { app.first_standing(version.max(app.oldest_live())) };
-        let stored = [standing.version, standing.newest.0].into_iter().filter(|it| *it > spoken);
-        let stored = stored.filter_map(|it| app.version(it)).collect();
+        let stored = [standing.version, standing.newest.0];
         let ruling = app.version(spoken.max(standing.version)).filter(|_| caller.user.is_some());
         let rules = ruling.map(|it| Ruling::of(&app, spoken, it)).transpose()?;
         let (spoken, user) = (app.version(spoken), caller.user.clone().map(|it| (it, rules)));
-        Ok(Speller { spoken, stored, own, later, user, met: Default::default() })
+        let (with_hidden_children, met) = Default::default();
+        Ok(Speller { app, spoken, stored, own, later, user, with_hidden_children, met })
     }
 }
 
@@ -193,6 +204,8 @@ enum Role {
     Count(usize, usize, Verb),
     /// That operation would write a row that is not the user's.
     Permit(usize, usize),
+    /// That operation has failed its trial.
+    Trial(usize, usize),
 }
 
 /// Steps of which none runs after a failure.
@@ -231,6 +244,14 @@ impl Batch {
         self.add_if(self.is_sound.clone(), statement, Role::Probe)
     }
 
+    fn try_out(&mut self, Trial { statements, condition }: Trial, place: usize, op: usize) {
+        self.add(bare("SAVEPOINT trial"), Role::Frame);
+        statements.into_iter().for_each(|it| self.add(it, Role::Write(place, Some(op))));
+        self.add(required(condition), Role::Trial(place, op));
+        self.add(bare("ROLLBACK TO trial"), Role::Frame);
+        self.add(bare("RELEASE trial"), Role::Frame);
+    }
+
     fn begin(&mut self, marking: Vec<Statement>) {
         self.add(bare("BEGIN IMMEDIATE"), Role::Frame);
         if self.steps.len() == 1 {
@@ -250,7 +271,13 @@ impl Batch {
     async fn run(mut self, caller: &Caller, version: Option<Version>) -> Result<Ran> {
         let commands = vec![Command::Batch(std::mem::take(&mut self.steps))];
         // Closing rolls back the transaction that a failure has left open.
-        let request = SqlRequest { commands, close: true, version, ..SqlRequest::default() };
+        let request = SqlRequest {
+            commands,
+            session: Session::of_push(),
+            close: true,
+            version,
+            ..SqlRequest::default()
+        };
         let reply = (caller.run)(request).await;
         let results = match reply.and_then(|mut it| Ok(it.results.remove(0)?)) {
             Ok(Output::Batch(results)) => results,
@@ -295,6 +322,11 @@ fn judge(error: SqlError, role: Role) -> Result<Ran> {
             Reason::Constraint.because("a trigger at the home ignored the insert"),
         ),
         Role::Permit(place, op) if is_unmet => (place, Some(op), not_owned()),
+        Role::Trial(place, op) if is_unmet => {
+            let why =
+                "another row has one of its unique keys, or a constraint or trigger refuses it";
+            (place, Some(op), Reason::Constraint.because(why))
+        }
         Role::Write(place, op) if is_constraint => {
             (place, op, Reason::Constraint.because(error.message))
         }

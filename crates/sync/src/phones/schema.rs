@@ -1,13 +1,14 @@
 //! The schema that a phone's file has: one version of the app, and the database's own tables.
 
 use super::Phones;
-use super::definition::{PrimaryKey, for_phone, has_key, key_test, read_only};
+use super::definition::{PrimaryKey, for_phone, has_key, key_test, last_with, read_only};
 use super::owner::{Ownership, Ruling, Share};
+use super::portable::{convert_retyped, forgive_added_formulas, requote_strings};
 use crate::as_shown;
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tidewater_model::schema::{Column, ObjectKind, Schema, Table, is_sync_table};
+use tidewater_model::schema::{AppVersion, Column, ObjectKind, Schema, Table, is_sync_table};
 use tidewater_model::{Code, ColumnId, Result, TableId, Version};
 use tidewater_schema::sql::{quote, rowid_name, target};
 use tidewater_schema::{App, own_views_for, retyped_columns_in};
@@ -70,6 +71,8 @@ impl FileSchema {
         let is_preview = version > stored;
         let no_schema = Schema::default();
         let own = if is_for_user { &no_schema } else { own };
+        let failed = |cause: rusqlite::Error| Code::Unavailable.error(cause.to_string());
+        let mut kept = Schema::default();
         let (shown, newest, own, retyped) = match app.version(version) {
             None if version == Version(0) => (Schema::default(), None, own.clone(), Vec::new()),
             seen => {
@@ -77,13 +80,21 @@ impl FileSchema {
                     return Err(Code::NotYet.error("a release is under way: try again"));
                 };
                 let own = own_views_for(&seen.schema, &newest.schema, own);
-                let own = own.map_err(|cause| Code::Unavailable.error(cause.to_string()))?;
+                let own = own.map_err(failed)?;
                 let retyped = retyped_columns_in(&newest)?;
-                (as_shown(&seen.schema, &newest.schema)?, Some(newest), own, retyped)
+                kept = as_kept(app, &seen, &newest);
+                (as_shown(&seen.schema, &kept)?, Some(newest), own, retyped)
             }
         };
+        let mut schemas = [shown, own];
+        requote_strings(&mut schemas).map_err(failed)?;
+        schemas.iter_mut().flat_map(|it| &mut it.tables).for_each(forgive_added_formulas);
+        let shown = schemas[0].clone();
+        let untyped = newest.as_ref().map(|it| convert_retyped(&mut schemas, it, &kept));
+        let untyped = untyped.transpose()?.unwrap_or_default();
+        let [portable, own] = schemas;
         let objects =
-            |kind| shown.objects.iter().chain(&own.objects).filter(move |it| it.kind == kind);
+            |kind| portable.objects.iter().chain(&own.objects).filter(move |it| it.kind == kind);
         let mut indexes = BTreeMap::<_, Vec<_>>::new();
         for index in objects(ObjectKind::Index) {
             indexes
@@ -104,13 +115,11 @@ impl FileSchema {
                 }
                 Share::Own(owner) => (Some(owner), None),
             };
-            let stored = match &newest {
-                Some(newest) if table.id.belongs_to_app() => newest.schema.table(table.id),
-                _ => Some(table),
-            };
+            let stored = kept.table(table.id).unwrap_or(table);
             let retyped =
                 Vec::from_iter(retyped.iter().filter(|it| it.0 == table.id).map(|it| it.1));
-            let (sql, mut unique) = for_phone(table, stored, &retyped);
+            let (sql, mut unique) =
+                for_phone(portable.table(table.id).unwrap_or(table), stored, &retyped);
             unique.extend(indexes.remove(&table.name.to_ascii_lowercase()).unwrap_or_default());
             let file = FileTable { owner, ..FileTable::new(table, stored)? };
             let key = Vec::from_iter(file.key.iter().map(|place| file.columns[*place].0));
@@ -129,18 +138,40 @@ impl FileSchema {
         }
         let views = objects(ObjectKind::View).filter(|it| !is_sync_note(&it.name));
         let views = Vec::from_iter(views.map(|it| json!({"name": it.name, "sql": it.sql})));
-        let json = json!({"version": version, "tables": described, "views": views}).to_string();
+        let mut json = json!({"version": version, "tables": described, "views": views});
+        let is_sent =
+            |name: &str| shown.table_named(name).is_none_or(|it| tables.contains_key(&it.id));
+        let untyped = untyped.iter().filter(|it| is_sent(&it.source)).map(|it| {
+            let declared = it.affinity.declared();
+            json!({"source": it.source, "column": it.column, "type": declared, "collation": it.collation})
+        });
+        if let untyped @ [_, ..] = &Vec::from_iter(untyped)[..] {
+            json["retyped"] = untyped.into();
+        }
+        let json = json.to_string();
         let owners = json!(Vec::from_iter(tables.values().map(|it| &it.owner)));
         let digest = blake3::hash(format!("{is_preview} {json} {owners}").as_bytes()).into();
         Ok(Self { version, tables, json, digest, is_preview })
     }
 }
 
+/// The database's schema, with the tables that it has dropped and keeps for the phone's version.
+fn as_kept(app: &App, seen: &AppVersion, newest: &AppVersion) -> Schema {
+    let mut kept = newest.schema.clone();
+    let dropped = seen.schema.tables.iter().filter(|it| newest.schema.table(it.id).is_none());
+    for table in dropped.filter(|it| !it.shadow) {
+        let last = last_with(app, [seen.version, newest.version], table.id);
+        kept.tables.extend(last.and_then(|it| it.schema.table(table.id).cloned()));
+    }
+    kept.tables.sort_by_key(|it| it.id);
+    kept
+}
+
 impl FileTable {
-    fn new(table: &Table, stored: Option<&Table>) -> Result<Self> {
+    fn new(table: &Table, stored: &Table) -> Result<Self> {
         let refuse =
             |why| Code::Conflict.error(format!("{} can't be synced, because {why}", table.name));
-        let rowid = match table.without_rowid || stored.is_some_and(|it| it.without_rowid) {
+        let rowid = match table.without_rowid || stored.without_rowid {
             true => None,
             false => {
                 Some(rowid_name(table.columns.iter().map(|it| &*it.name)).ok_or_else(|| {

@@ -126,7 +126,7 @@ fn a_listener_whose_key_no_longer_tells_a_row_is_told_to_reload() {
     let mut any = listen(&client, "/db/acme/changes");
     client.publish("field", 2, rebuild).unwrap();
     write(&client, "acme", "INSERT INTO parts VALUES ('c', 'd')");
-    assert_eq!(each(&[next(&mut any)], "key"), json!([{"code": "a"}, {"serial": "b"}]));
+    assert_eq!(end_of(&mut any), ("PAST_RETENTION".into(), 0));
     let mut events = listen(&client, "/db/acme/schema/1/changes");
     write(&client, "acme", "DELETE FROM parts");
     assert_eq!(end_of(&mut events), ("PAST_RETENTION".into(), 0));

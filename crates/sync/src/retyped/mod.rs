@@ -12,23 +12,31 @@ mod sources;
 mod triggers;
 mod values;
 
-use crate::failed;
 use readers::{Readers, gets_too_deep};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::schema::{AppVersion, Column, ObjectKind, Schema, Table};
-use tidewater_model::{ColumnId, Result, TableId};
-use tidewater_schema::retyped_columns;
+use tidewater_model::{Code, ColumnId, Error, Result, TableId};
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 use tidewater_schema::sql::tokens::Span;
 use tidewater_schema::sql::{Edits, Tokens, mentions, target};
-use values::converted;
+use tidewater_schema::{PutAside, retyped_columns};
+use values::{Kind, converted};
 
 const COMPARISONS: [&str; 9] = ["=", "==", "<>", "!=", "<", "<=", ">", ">=", "IS"];
 
 /// The columns that are to declare no type, each with the affinity that it had.
 #[derive(Clone, Default)]
 pub struct Retyped(BTreeMap<(TableId, ColumnId), Affinity>);
+
+/// A column of a table or a view that has the values of a retyped column.
+pub struct Untyped {
+    pub source: String,
+    pub column: String,
+    /// The one that it is compared by.
+    pub affinity: Affinity,
+    pub collation: String,
+}
 
 impl Retyped {
     pub fn of(version: &AppVersion) -> Result<Self> {
@@ -105,6 +113,25 @@ impl Retyped {
             }
         }
         Ok(portable)
+    }
+
+    /// For whoever rewrites the statements that run on a file with these schemas, the app's first.
+    pub fn untyped(&self, schemas: &[&Schema]) -> Result<Vec<Untyped>> {
+        let mut found = Vec::new();
+        if self.is_empty() {
+            return Ok(found);
+        }
+        let scratch = readers::scratch(schemas.iter().copied()).map_err(failed)?;
+        let readers = Readers::new(self, schemas, &scratch);
+        for source in BTreeSet::from_iter(readers.involved()) {
+            for field in readers.fields(source).unwrap_or_default() {
+                if let Kind::Retyped(affinity) = field.kind {
+                    let (column, collation) = (field.name, field.collation);
+                    found.push(Untyped { source: source.into(), column, affinity, collation });
+                }
+            }
+        }
+        Ok(found)
     }
 
     /// The columns that must keep their type, as converting them would make the definition of their
@@ -189,6 +216,23 @@ impl Retyped {
         }
         uses.write(edits);
     }
+}
+
+/// The statements that make a schema's tables, and then those that make everything else.
+pub fn definitions(schema: &Schema) -> (Vec<String>, Vec<String>) {
+    let tables = |shadow| schema.tables.iter().filter(move |table| table.shadow == shadow);
+    let objects = schema.objects.iter().filter(|object| !PutAside::is_note(object));
+    let (virtual_tables, others): (Vec<_>, Vec<_>) =
+        objects.partition(|object| object.kind == ObjectKind::VirtualTable);
+    let mut first: Vec<_> = tables(false).map(|table| table.sql.clone()).collect();
+    first.extend(virtual_tables.iter().map(|object| object.sql.clone()));
+    // Unless the connection is loading, a virtual table has made most of its shadow tables.
+    first.extend(tables(true).map(|table| table.sql.replacen("TABLE", "TABLE IF NOT EXISTS", 1)));
+    (first, others.iter().map(|object| object.sql.clone()).collect())
+}
+
+fn failed(cause: rusqlite::Error) -> Error {
+    Code::Unavailable.error(format!("the schema could not be rewritten for stock SQLite: {cause}"))
 }
 
 /// Whether a token may mean a column.

@@ -1,11 +1,10 @@
 //! Rewrites the views and triggers that read or write a retyped column, by the rules that a home
 //! applies to them as it runs them. One that can't be rewritten fails, and says why.
 
-use super::Retyped;
 use super::sources::Scope;
 use super::triggers::Written;
 use super::values::{Field, Kind};
-use crate::tables;
+use super::{Retyped, definitions};
 use rusqlite::Connection;
 use rusqlite::limits::Limit::SQLITE_LIMIT_PARSER_DEPTH;
 use std::cell::{Cell, RefCell};
@@ -33,7 +32,7 @@ pub struct Readers<'a> {
 
 pub fn scratch<'a>(schemas: impl IntoIterator<Item = &'a Schema>) -> rusqlite::Result<Connection> {
     let scratch = Connection::open_in_memory()?;
-    let (first, rest): (Vec<_>, Vec<_>) = schemas.into_iter().map(tables::definitions).unzip();
+    let (first, rest): (Vec<_>, Vec<_>) = schemas.into_iter().map(definitions).unzip();
     first.iter().chain(&rest).flatten().try_for_each(|sql| scratch.execute_batch(sql))?;
     Ok(scratch)
 }
@@ -156,7 +155,7 @@ impl<'a> Readers<'a> {
         columns.collect::<Result<Vec<_>, _>>().ok().filter(|it| !it.is_empty())
     }
 
-    fn fields(&self, name: &str) -> Option<Vec<Field>> {
+    pub fn fields(&self, name: &str) -> Option<Vec<Field>> {
         if let Some(view) = self.views().find(|it| it.name.eq_ignore_ascii_case(name)) {
             let known = self.views.borrow().get(&view.name).cloned();
             let fields = known.unwrap_or_else(|| self.of_view(view));
