@@ -1,6 +1,6 @@
 // Turns what the triggers have logged into operations to push, and into operations that undo them.
 
-import { fromDriver, isEqual, isSame, readSql } from "./cells.js";
+import { fromDriver, isSame, readSql } from "./cells.js";
 import type { Value } from "./driver.js";
 import { SyncError } from "./errors.js";
 import { type File, type LocalSchema, tableOf } from "./file.js";
@@ -16,8 +16,35 @@ interface Change {
   table: number;
   old: Cells;
   now: Cells;
-  /** The changes of one row, and the deletes that it caused, have the same number. */
+  /** Each insert or update of a row has a number of its own. */
   start: number;
+  /** Its first row in the log. */
+  n: number;
+}
+
+/** Tells which rows of the log were written by statements with `OR REPLACE`. Triggers can't see that. */
+export class Policies {
+  /** Each holds for the log's rows after `after`, up to the next. */
+  private readonly runs: { after: number; replaces: boolean }[] = [];
+
+  /** Call it before each statement that may write. */
+  async note(file: File, replaces: boolean): Promise<void> {
+    const { runs } = this;
+    if (!replaces && !runs.length) return;
+    const after = await file.value<number>("SELECT coalesce(max(n), 0) FROM _tidewater_log");
+    // A rollback to a savepoint may have shortened the log.
+    while (runs.length && runs[runs.length - 1].after >= after) runs.pop();
+    if (replaces !== (runs[runs.length - 1]?.replaces ?? false)) runs.push({ after, replaces });
+  }
+
+  /** Gives a test for rows of the log, which must be asked about in rising order. */
+  reader(): (n: number) => boolean {
+    let next = 0;
+    return (n) => {
+      while (this.runs[next]?.after < n) next++;
+      return this.runs[next - 1]?.replaces ?? false;
+    };
+  }
 }
 
 export function tooLarge(): SyncError {
@@ -40,22 +67,26 @@ export async function checkLogSize(file: File): Promise<void> {
 }
 
 /** Empties the log, stores how to undo what it had, and returns that as operations. */
-export async function takeLog(file: File, schema: LocalSchema): Promise<Op[]> {
+export async function takeLog(
+  file: File,
+  schema: LocalSchema,
+  policies = new Policies(),
+): Promise<Op[]> {
   const changes = await readLog(file);
   if (!changes.length) return [];
   const undo = changes.map((it) => opOf(schema, inverse(it)));
   await file.rows("INSERT INTO _tidewater_undo(ops) VALUES (?)", JSON.stringify(undo));
   await file.rows("DELETE FROM _tidewater_log");
-  return withoutReplaces(schema, changes).map((it) => opOf(schema, it));
+  return withPolicies(schema, changes, policies);
 }
 
 async function readLog(file: File): Promise<Change[]> {
-  const log = await file.rows<[Event, number, number, Value, Value]>(
-    `SELECT event, tbl, col, ${readSql("old")}, ${readSql("new")} FROM _tidewater_log ORDER BY n`,
+  const log = await file.rows<[number, Event, number, number, Value, Value]>(
+    `SELECT n, event, tbl, col, ${readSql("old")}, ${readSql("new")} FROM _tidewater_log ORDER BY n`,
   );
   const changes: Change[] = [];
   let start = 0;
-  for (const [event, table, column, old, now] of log) {
+  for (const [n, event, table, column, old, now] of log) {
     if (event === "start") {
       start++;
       continue;
@@ -65,7 +96,7 @@ async function readLog(file: File): Promise<Change[]> {
     const goesOn = change?.start === start && change.op === op && change.table === table;
     // Deletes have no `start` of their own, so a column that comes again begins the next one.
     if (!goesOn || column in change.old) {
-      change = { op, table, old: {}, now: {}, start };
+      change = { op, table, old: {}, now: {}, start, n };
       changes.push(change);
     }
     change.old[column] = fromDriver(old);
@@ -74,22 +105,14 @@ async function readLog(file: File): Promise<Change[]> {
   return changes;
 }
 
-/**
- * Makes a REPLACE of a row's own key an update of all its columns. The home then keeps the row's
- * children, and the columns that later versions have added.
- */
-function withoutReplaces(schema: LocalSchema, changes: Change[]): Change[] {
-  const kept: Change[] = [];
-  for (let change of changes) {
-    const { key, collations } = tableOf(schema, change.table);
-    const isOwn = (other: Change) =>
-      key.every((it, n) => isEqual(other.old[it], change.now[it], collations[n]));
-    for (let n = kept.length - 1; change.op === "insert" && kept[n]?.start === change.start; n--) {
-      if (isOwn(kept[n])) change = { ...change, op: "update", old: kept.splice(n, 1)[0].old };
-    }
-    kept.push(change);
-  }
-  return kept;
+/** Has the home run a REPLACE as one, so that the same triggers and cascades follow from it. */
+function withPolicies(schema: LocalSchema, changes: Change[], policies: Policies): Op[] {
+  const replaces = policies.reader();
+  return changes.map((change) => {
+    const op = opOf(schema, change);
+    if (!replaces(change.n)) return op;
+    return op.op === "delete" ? { ...op, displaced: true } : { ...op, or_replace: true };
+  });
 }
 
 function inverse(change: Change): Change {

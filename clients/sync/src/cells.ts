@@ -57,19 +57,6 @@ export function isSame(a: Cell | Cell[], b: Cell | Cell[]): boolean {
   return JSON.stringify(a) === JSON.stringify(b);
 }
 
-/** Whether SQLite takes two values for equal under one of its own collations. */
-export function isEqual(a: Cell, b: Cell, collation: string): boolean {
-  const fold = (cell: Cell): Cell => {
-    if (typeof cell === "string" && /^rtrim$/i.test(collation)) return cell.replace(/ +$/, "");
-    if (typeof cell === "string" && /^nocase$/i.test(collation)) {
-      return cell.replace(/[A-Z]/g, (letter) => letter.toLowerCase());
-    }
-    const real = cell && typeof cell === "object" && "real" in cell ? Number(cell.real) : NaN;
-    return Number.isInteger(real) ? integerCell(BigInt(real)) : cell;
-  };
-  return isSame(fold(a), fold(b));
-}
-
 export function integerCell(value: bigint): Cell {
   return Number.isSafeInteger(Number(value)) ? Number(value) : { int: String(value) };
 }

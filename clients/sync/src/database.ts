@@ -1,16 +1,17 @@
 // The object that an app uses: a local file, and its link to the database's home.
 
 import { type Adoption, adopt } from "./adopt/index.js";
+import { Policies } from "./capture.js";
 import type { Driver, Result, TursoFile } from "./driver.js";
-import { SyncError } from "./errors.js";
+import { SyncError, saysIsGone } from "./errors.js";
 import { File, type LocalSchema, Mode } from "./file.js";
 import { Home, type HomeOptions, versionIn } from "./home.js";
 import { idsWhere } from "./outbox.js";
-import { type Pulled, pull } from "./pull.js";
+import { type Pull, type Pulled, pull } from "./pull.js";
 import { push } from "./push.js";
 import { Queue } from "./queue.js";
 import * as rejections from "./rejections.js";
-import { kindOf } from "./sql.js";
+import { checkAsks, describe } from "./sql.js";
 import { Executor, type Parameter, Transaction, run, seal } from "./transaction.js";
 
 export interface Options extends HomeOptions {
@@ -45,6 +46,8 @@ export class SyncedDatabase extends Executor {
   /** Each ends a pull that is only waiting for changes. */
   private readonly waits = new Set<AbortController>();
   private readonly listeners = new Set<() => void>();
+  /** The server's last reply, if that said that the file's database is gone. */
+  private gone?: SyncError;
 
   /** @internal */
   constructor(file: File, home: Home, writer: string) {
@@ -55,15 +58,14 @@ export class SyncedDatabase extends Executor {
   }
 
   async executeRaw(sql: string, params: readonly Parameter[] = []): Promise<Result> {
-    const kind = kindOf(sql);
+    const statement = describe(sql);
+    const { kind } = statement;
     if (kind === "write") return this.transaction((tx) => tx.executeRaw(sql, params));
     if (kind === "savepoint") {
       throw new SyncError("NOT_SYNCABLE", "a savepoint works only within transaction()");
     }
-    return this.file.use(async () => {
-      await this.schema();
-      return run(this.file, sql, params);
-    });
+    checkAsks(statement, new Set());
+    return this.file.use(async () => run(this.file, await this.schema(), sql, params));
   }
 
   /**
@@ -73,9 +75,9 @@ export class SyncedDatabase extends Executor {
   async transaction<T>(work: (tx: Transaction) => T | Promise<T>): Promise<T> {
     const { file, writer } = this;
     const write = async () => {
-      const schema = await this.schema();
-      const result = await Transaction.lend(file, work);
-      const hasChanged = await seal(file, schema, { writer, seq: this.lastSeq + 1 });
+      const [schema, policies] = [await this.schema(), new Policies()];
+      const result = await Transaction.lend(file, schema, policies, work);
+      const hasChanged = await seal(file, schema, { writer, seq: this.lastSeq + 1 }, policies);
       if (hasChanged) this.lastSeq++;
       return { result, hasChanged };
     };
@@ -109,7 +111,8 @@ export class SyncedDatabase extends Executor {
     this.waits.add(wait);
     signal.addEventListener("abort", abort);
     try {
-      await this.pullInTurn([], Math.ceil(Math.min(waitMs, 30_000)), wait.signal, onReply);
+      waitMs = Math.ceil(Math.min(waitMs, 30_000));
+      await this.pullInTurn({ writers: [], waitMs, signal: wait.signal, onReply });
     } catch (error) {
       if (signal.aborted || !wait.signal.aborted) throw error;
     } finally {
@@ -123,21 +126,42 @@ export class SyncedDatabase extends Executor {
     return (await this.file.use(() => idsWhere(this.file, "NOT is_applied"))).length;
   }
 
-  /** The transactions that the home has rejected, oldest first. None of them has had any effect. */
+  /**
+   * The transactions that the home has rejected, oldest first. None of them has had any effect. Once a
+   * sync has found that the file's database is gone, the pending ones follow.
+   */
   rejected(): Promise<rejections.Rejected[]> {
-    return this.file.use(() => rejections.list(this.file));
+    const { file, gone } = this;
+    return file.use(async () => [
+      ...(await rejections.list(file)),
+      ...(gone ? await rejections.listStranded(file, gone) : []),
+    ]);
   }
 
   /** Queues a rejected transaction again, unchanged. */
   async retry(id: number): Promise<void> {
     const { file } = this;
-    await file.use(() => file.write(Mode.Pass, () => rejections.retry(file, id)));
+    await file.use(async () => {
+      await this.checkIsNotStranded(id);
+      await file.write(Mode.Pass, () => rejections.retry(file, id));
+    });
     this.notify();
   }
 
   /** Deletes a rejected transaction for good. */
   dismiss(id: number): Promise<void> {
-    return this.file.use(() => rejections.dismiss(this.file, id));
+    return this.file.use(async () => {
+      await this.checkIsNotStranded(id);
+      await rejections.dismiss(this.file, id);
+    });
+  }
+
+  /**
+   * Moves the file to the database that now has its name, as after a repair that made that again. It
+   * downloads the tables and keeps the pending transactions, which the next sync pushes.
+   */
+  async rejoin(): Promise<void> {
+    await this.pushes.run(() => this.pullNow([], true));
   }
 
   /**
@@ -172,22 +196,41 @@ export class SyncedDatabase extends Executor {
 
   private pushAll(): Promise<void> {
     const { file, home, closing } = this;
-    return this.pushes.run(() => push(file, home, closing.signal, () => this.notify()));
+    return this.pushes.run(() =>
+      this.heeding(push(file, home, closing.signal, () => this.notify())),
+    );
   }
 
   /** A pull that is only waiting would hold this one up, so it ends early. */
-  private pullNow(writers: string[] = []): Promise<Pulled> {
+  private pullNow(writers: string[] = [], rejoins = false): Promise<Pulled> {
     for (const wait of this.waits) wait.abort();
-    return this.pullInTurn(writers, 0, this.closing.signal);
+    return this.pullInTurn({ writers, waitMs: 0, signal: this.closing.signal, rejoins });
   }
 
-  private pullInTurn(others: string[], waitMs: number, signal: AbortSignal, onReply?: () => void) {
-    const request = { writers: [this.writer, ...others], waitMs, signal, onReply };
+  private pullInTurn(asked: Pull) {
+    const request = { ...asked, writers: [this.writer, ...asked.writers] };
     return this.pulls.run(async () => {
-      const pulled = await pull(this.file, this.home, request);
+      const pulled = await this.heeding(pull(this.file, this.home, request));
+      this.gone = undefined;
       if (pulled.hasChanged) this.notify();
       return pulled;
     });
+  }
+
+  /** Notes whether a call fails because the file's database is gone. */
+  private heeding<T>(call: Promise<T>): Promise<T> {
+    return call.catch((error) => {
+      if (error instanceof SyncError && saysIsGone(error)) this.gone = error;
+      throw error;
+    });
+  }
+
+  /** A wrong URL looks like a database that is gone, so the outbox stays as it is. */
+  private async checkIsNotStranded(id: number): Promise<void> {
+    const isPending = "SELECT 1 FROM _tidewater_outbox WHERE id = ?";
+    if (!this.gone || !(await this.file.value(isPending, id))) return;
+    const advice = "call rejoin() to push it to the database that has the name now";
+    throw new SyncError("CONFLICT", `this transaction's database is gone: ${advice}`);
   }
 
   /** Each listener runs by itself, so its error can't pass for that of a write that has committed. */

@@ -25,7 +25,8 @@ export function drizzle<Schema extends Record<string, unknown> = Record<string, 
     db.transaction((tx) => {
       const within = async (sql: string, params: Parameter[], method: string) =>
         /^(begin|commit|rollback)\s*$/.test(sql) ? { rows: [] } : query(tx, sql, params, method);
-      return proxy(within, config).transaction(work);
+      // Drizzle reads all of its options only from the third argument.
+      return proxy(within, undefined, config).transaction(work);
     });
   return orm;
 }

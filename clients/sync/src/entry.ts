@@ -59,12 +59,16 @@ export class VoidKeys {
   private readonly keys = new Map<string, string[][]>();
 
   add({ names, ops }: Entry): void {
+    // A REPLACE that met a row under its key didn't make that key.
+    const met = new Set<string>();
     for (const op of ops) {
       const [columns, set] = [names[op.table].key, setOf(op)];
+      if (op.op === "delete" && op.displaced) met.add(String([op.table, op.key.map(likeness)]));
       if (!columns.some((it) => it in set)) continue;
       const key = columns.map((it, n) =>
         likeness("key" in op && !(it in set) ? op.key[n] : set[it]),
       );
+      if (met.has(String([op.table, key]))) continue;
       const others = this.keys.get(key[0]);
       if (others) others.push(key);
       else this.keys.set(key[0], [key]);

@@ -13,6 +13,12 @@ export function messageOf(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
 }
 
+/** Whether the server says that the file's database was deleted, or that another has its name. */
+export function saysIsGone({ code, message }: SyncError): boolean {
+  if (code === "CONFLICT") return message.includes("synced with another database");
+  return code === "NOT_FOUND" || code === "ERASED";
+}
+
 /** Libraries name their errors differently, but all pass on SQLite's message. */
 export function breaksConstraint(error: unknown): boolean {
   return /constraint failed|datatype mismatch|cannot store \w+ value/.test(messageOf(error));

@@ -29,9 +29,10 @@ INSERT INTO _tidewater_state VALUES (${FORMAT}, ${Mode.Refuse}, NULL, NULL);
 -- The last snapshot's schema, and the SQL of all that the file had after it.
 CREATE TABLE _tidewater_schema(json TEXT, objects TEXT);
 -- is_applied: a push's reply has said so. is_pulled: the pulled rows include its outcome.
+-- first_id: the id under which a transaction that is being retried was rejected.
 CREATE TABLE _tidewater_outbox(
   id INTEGER PRIMARY KEY AUTOINCREMENT, writer TEXT, seq INT, version INT, op_count INT, bytes INT,
-  is_applied INT DEFAULT 0, is_pulled INT DEFAULT 0, names TEXT, ops TEXT);
+  is_applied INT DEFAULT 0, is_pulled INT DEFAULT 0, names TEXT, ops TEXT, first_id INT);
 CREATE TABLE _tidewater_rejected(
   id INTEGER PRIMARY KEY, writer TEXT, seq INT, version INT, code TEXT, message TEXT,
   names TEXT, ops TEXT);
@@ -66,6 +67,7 @@ export class File {
     await driver.exec(`PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
       PRAGMA recursive_triggers = ON`);
     if (isNew) await file.atomically(async () => (await file.isNew()) && driver.exec(OWN_TABLES));
+    else if (await file.lacksFirstIds()) await file.atomically(() => file.addFirstIds());
     return file;
   }
 
@@ -154,6 +156,19 @@ export class File {
       await this.driver.exec("ROLLBACK").catch(() => {});
       throw error;
     }
+  }
+
+  /** The package's first release made files without them. */
+  private async lacksFirstIds(): Promise<boolean> {
+    const sql = "SELECT 1 FROM pragma_table_info('_tidewater_outbox') WHERE name = 'first_id'";
+    return !(await this.value(sql));
+  }
+
+  private async addFirstIds(): Promise<void> {
+    if (!(await this.lacksFirstIds())) return;
+    const isSound = await this.value(`SELECT objects IS ${OBJECTS} FROM _tidewater_schema`);
+    await this.driver.exec("ALTER TABLE _tidewater_outbox ADD first_id INT");
+    if (isSound) await this.rows(`UPDATE _tidewater_schema SET objects = ${OBJECTS}`);
   }
 
   private async isNew(): Promise<boolean> {

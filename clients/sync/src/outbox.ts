@@ -5,7 +5,7 @@
 
 import { takeLog, tooLarge } from "./capture.js";
 import { type Entry, VoidKeys } from "./entry.js";
-import { breaksConstraint } from "./errors.js";
+import { SyncError, breaksConstraint } from "./errors.js";
 import { type File, type LocalSchema, Mode, tableOf } from "./file.js";
 import { MAX_OPS_BYTES, MAX_PUSH_OPS, type Op, type Rejection } from "./protocol.js";
 import { applyOp } from "./rows.js";
@@ -16,17 +16,27 @@ export interface Stamp {
   seq: number;
 }
 
-export async function append(file: File, { writer, seq }: Stamp, entry: Entry): Promise<void> {
+/** The code of a transaction that the file has set aside by itself, without sending it. */
+export const DEPENDS = "DEPENDS_ON_REJECTED";
+
+/** `firstId` is given for a retry, which keeps that id and place if it is rejected again. */
+export async function append(
+  file: File,
+  { writer, seq }: Stamp,
+  entry: Entry,
+  firstId: number | null = null,
+): Promise<void> {
   if (entry.ops.length > MAX_PUSH_OPS) throw tooLarge();
   const bytes = await file.value<number>(
-    `INSERT INTO _tidewater_outbox(writer, seq, version, op_count, names, ops, bytes)
-     VALUES (?1, ?2, ?3, ?4, ?5, ?6, length(CAST(?6 AS BLOB))) RETURNING bytes`,
+    `INSERT INTO _tidewater_outbox(writer, seq, version, op_count, names, ops, first_id, bytes)
+     VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, length(CAST(?6 AS BLOB))) RETURNING bytes`,
     writer,
     seq,
     entry.version,
     entry.ops.length,
     JSON.stringify(entry.names),
     JSON.stringify(entry.ops),
+    firstId,
   );
   if (bytes > MAX_OPS_BYTES) throw tooLarge();
 }
@@ -50,15 +60,35 @@ export async function dropFinished(file: File): Promise<void> {
   await file.rows("DELETE FROM _tidewater_outbox WHERE is_applied AND is_pulled");
 }
 
+/** Throws unless the ids in each entry mean what they meant, now that the file has another database. */
+export async function checkFits(file: File): Promise<void> {
+  const { tables } = (await file.schema())!;
+  for (const id of await idsWhere(file, "op_count AND NOT is_pulled")) {
+    for (const [table, was] of Object.entries((await readEntry(file, "outbox", id)).names)) {
+      const now = tables.find((it) => it.id === Number(table) && it.name === was.name);
+      const has = ({ id, name }: (typeof was.columns)[0]) =>
+        now?.columns.some((it) => it.id === id && it.name === name);
+      if (was.columns.every(has)) continue;
+      throw new SyncError(
+        "CONFLICT",
+        `this database lacks the table ${was.name} as the pending transactions wrote it: ` +
+          "redo those of rejected() in a new file",
+      );
+    }
+  }
+}
+
 /** Moves an entry to the rejections, with each later one that names a key which it made. */
 export async function reject(file: File, first: number, rejection: Rejection): Promise<void> {
   const ids = await idsWhere(file, `id >= ${first}`);
   // Another connection to the file may have got the same reply.
   if (ids[0] !== first) return;
   const keys = new VoidKeys();
+  const listedAs = "SELECT coalesce(first_id, id) FROM _tidewater_outbox WHERE id = ?";
+  const cause = await file.value<number>(listedAs, first);
   const consequence = {
-    code: "DEPENDS_ON_REJECTED",
-    message: `it uses a key that was made by the rejected transaction ${first}, or by one built on it`,
+    code: DEPENDS,
+    message: `it uses a key that was made by the rejected transaction ${cause}, or by one built on it`,
   };
   for (const id of ids) {
     const entry = await readEntry(file, "outbox", id);
@@ -66,7 +96,8 @@ export async function reject(file: File, first: number, rejection: Rejection): P
     keys.add(entry);
     const { code, message } = id === first ? rejection : consequence;
     const sql = `INSERT INTO _tidewater_rejected
-      SELECT id, writer, seq, version, ?, ?, names, ops FROM _tidewater_outbox WHERE id = ?`;
+      SELECT coalesce(first_id, id), writer, seq, version, ?, ?,
+        names, ops FROM _tidewater_outbox WHERE id = ?`;
     await file.rows(sql, code, message, id);
     await file.rows("DELETE FROM _tidewater_outbox WHERE id = ?", id);
   }

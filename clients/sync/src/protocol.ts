@@ -7,9 +7,9 @@ export type Cell =
 export type Cells = Record<string, Cell>;
 
 export type Op =
-  | { op: "insert"; table: number; set: Cells }
-  | { op: "update"; table: number; key: Cell[]; set: Cells }
-  | { op: "delete"; table: number; key: Cell[] };
+  | { op: "insert"; table: number; set: Cells; or_replace?: true }
+  | { op: "update"; table: number; key: Cell[]; set: Cells; or_replace?: true }
+  | { op: "delete"; table: number; key: Cell[]; displaced?: true };
 
 export interface Table {
   id: number;
@@ -22,10 +22,19 @@ export interface Table {
   indexes: string[];
 }
 
+/** A column of a table or a view whose values are kept as written, and compared as `type`. */
+export interface Retyped {
+  source: string;
+  column: string;
+  type: "TEXT" | "NUMERIC" | "REAL";
+  collation: string;
+}
+
 export interface Schema {
   version: number;
   tables: Table[];
   views: { name: string; sql: string }[];
+  retyped?: Retyped[];
 }
 
 export interface End {
@@ -53,6 +62,7 @@ export interface PushReply {
   rejected: Rejection | null;
 }
 
+export const MAX_PULL_WRITERS = 10_000;
 export const MAX_PUSH_TRANSACTIONS = 1000;
 export const MAX_PUSH_OPS = 100_000;
 /** A request may have 32 MiB, with what surrounds the operations. */

@@ -4,8 +4,8 @@ import { SyncError, breaksConstraint } from "./errors.js";
 import { type File, Mode, tableOf } from "./file.js";
 import { type Home, parse } from "./home.js";
 import { Inbox } from "./inbox.js";
-import { dropFinished, idsWhere, rebase } from "./outbox.js";
-import type { End, Line } from "./protocol.js";
+import { checkFits, dropFinished, idsWhere, rebase } from "./outbox.js";
+import { type End, type Line, MAX_PULL_WRITERS } from "./protocol.js";
 import { applyOp, insertRows } from "./rows.js";
 import { quote } from "./sql.js";
 import { beginSnapshot, endSnapshot } from "./tables.js";
@@ -17,6 +17,8 @@ export interface Pull {
   signal: AbortSignal;
   /** Called when the wait is over, and the reply has begun. */
   onReply?: () => void;
+  /** The file is to belong to the database that the URL now names. */
+  rejoins?: boolean;
 }
 
 export interface Pulled {
@@ -28,21 +30,35 @@ export interface Pulled {
 interface Start {
   database?: string;
   cursor?: string;
+  /** Those that the request lists. */
   writers: string[];
+  /** Those of the outbox that it has no room for. */
+  others: string[];
   applied: number[];
 }
 
+/** An outbox with more writers than one request may list takes several turns. */
 export async function pull(file: File, home: Home, request: Pull): Promise<Pulled> {
+  const listed = new Set<string>();
+  for (let hasChanged = false; ; request = { ...request, waitMs: 0, rejoins: false }) {
+    const [pulled, start] = await pullOnce(file, home, request, listed);
+    hasChanged ||= pulled.hasChanged;
+    for (const writer of start.writers) listed.add(writer);
+    if (start.others.every((it) => listed.has(it))) return { ...pulled, hasChanged };
+  }
+}
+
+async function pullOnce(file: File, home: Home, request: Pull, listed: Set<string>) {
   const inbox = new Inbox(file);
-  for (let wantsSnapshot = false, waitMs = request.waitMs; ; waitMs = 0) {
-    const start = await file.use(() => startOf(file, request.writers));
-    const { database, writers } = start;
+  for (let wantsSnapshot = request.rejoins, waitMs = request.waitMs; ; waitMs = 0) {
+    const start = await file.use(() => startOf(file, request.writers, listed));
+    const database = request.rejoins ? undefined : start.database;
     const cursor: string | undefined = wantsSnapshot ? undefined : start.cursor;
-    const body = JSON.stringify({ database, cursor, writers, wait_ms: waitMs });
+    const body = JSON.stringify({ database, cursor, writers: start.writers, wait_ms: waitMs });
     try {
       const end = await home.persist(request.signal, () => download(home, body, inbox, request));
       const pulled = await file.use(() => apply(file, start, inbox, end));
-      if (pulled) return pulled;
+      if (pulled) return [pulled, start] as const;
     } catch (error) {
       // The changes may break a constraint that a later version has dropped.
       if (!cursor || error instanceof SyncError || !breaksConstraint(error)) throw error;
@@ -53,14 +69,19 @@ export async function pull(file: File, home: Home, request: Pull): Promise<Pulle
   }
 }
 
+/** The oldest come first. */
 async function writersOf(file: File): Promise<string[]> {
-  return (await file.rows<string[]>("SELECT DISTINCT writer FROM _tidewater_outbox")).flat();
+  const sql = "SELECT writer FROM _tidewater_outbox GROUP BY writer ORDER BY min(id)";
+  return (await file.rows<string[]>(sql)).flat();
 }
 
-async function startOf(file: File, others: string[]): Promise<Start> {
+async function startOf(file: File, wanted: string[], listed: Set<string>): Promise<Start> {
   await file.schema();
-  const writers = [...new Set([...others, ...(await writersOf(file))])];
-  return { ...(await file.position()), writers, applied: await idsWhere(file, "is_applied") };
+  const own = await writersOf(file);
+  const all = [...new Set([...wanted, ...own.filter((it) => !listed.has(it)), ...own])];
+  const [writers, others] = [all.slice(0, MAX_PULL_WRITERS), all.slice(MAX_PULL_WRITERS)];
+  const applied = await idsWhere(file, "is_applied");
+  return { ...(await file.position()), writers, others, applied };
 }
 
 async function download(home: Home, body: string, inbox: Inbox, request: Pull): Promise<End> {
@@ -87,23 +108,30 @@ async function apply(file: File, start: Start, inbox: Inbox, end: End): Promise<
   }
   return file.write(Mode.Pass, async () => {
     if ((await file.position()).cursor !== start.cursor) return null;
-    const writers = await writersOf(file);
-    if (!writers.every((it) => start.writers.includes(it))) return null;
+    const known = new Set([...start.writers, ...start.others]);
+    if (!(await writersOf(file)).every((it) => known.has(it))) return null;
 
     const position = "UPDATE _tidewater_state SET database = ?, cursor = ?";
     await file.rows(position, end.database, end.cursor);
-    let hasChanged = !inbox.isEmpty;
-    for (const writer of writers) {
-      const sql = `UPDATE _tidewater_outbox SET is_pulled = seq <= ?2
-        WHERE writer = ?1 AND is_pulled != (seq <= ?2) RETURNING 1`;
-      if (await file.value(sql, writer, marks[writer] ?? 0)) hasChanged = true;
-    }
+    const marked = JSON.stringify(
+      Object.fromEntries(start.writers.map((it) => [it, marks[it] ?? 0])),
+    );
+    const moved = await file.rows(
+      `WITH marks AS MATERIALIZED (SELECT key AS name, value AS mark FROM json_each(?))
+       UPDATE _tidewater_outbox SET is_pulled = seq <= mark FROM marks
+       WHERE writer = name AND is_pulled != (seq <= mark) RETURNING 1`,
+      marked,
+    );
+    const hasChanged = !inbox.isEmpty || moved.length > 0;
     // The home confirmed these before this pull began. If it lacks one, a recovery has lost it.
-    await file.driver.exec(
-      `UPDATE _tidewater_outbox SET is_applied = 0 WHERE id IN (${start.applied}) AND NOT is_pulled`,
+    await file.rows(
+      `UPDATE _tidewater_outbox SET is_applied = 0 WHERE id IN (${start.applied}) AND NOT is_pulled
+       AND writer IN (SELECT key FROM json_each(?))`,
+      marked,
     );
     await dropFinished(file);
     if (hasChanged) await rebase(file, () => applyLines(file, inbox));
+    if (start.database && start.database !== end.database) await checkFits(file);
     return { hasChanged, marks };
   });
 }

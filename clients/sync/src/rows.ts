@@ -18,17 +18,20 @@ export function whereKey(table: LocalTable): string {
 export async function applyOp(file: File, table: LocalTable, op: Op): Promise<boolean> {
   const [name, where] = [quote(table.name), whereKey(table)];
   if (op.op === "delete") {
+    // The write that follows removes the row, if that is still in its way.
+    if (op.displaced) return true;
     await file.driver.all(`DELETE FROM ${name} WHERE ${where}`, op.key.map(toDriver));
     return true;
   }
   const [columns, values] = [Object.keys(op.set), Object.values(op.set)];
+  const onConflict = op.or_replace ? "REPLACE" : "ABORT";
   if (op.op === "insert") {
-    await insertRows(file, table, columns, [values], "ABORT");
+    await insertRows(file, table, columns, [values], onConflict);
     return true;
   }
   const assign = (column: string, n: number) =>
     `${quote(nameOf(table, column))} = ${valueSql(`?${op.key.length + n + 1}`)}`;
-  const sql = `UPDATE ${name} SET ${columns.map(assign)} WHERE ${where} RETURNING 1`;
+  const sql = `UPDATE OR ${onConflict} ${name} SET ${columns.map(assign)} WHERE ${where} RETURNING 1`;
   return (await file.driver.all(sql, [...op.key, ...values].map(toDriver))).rows.length > 0;
 }
 

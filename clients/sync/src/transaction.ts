@@ -1,13 +1,14 @@
 // Runs an app's statements, and seals what they change in the same local transaction.
 
-import { checkLogSize, takeLog } from "./capture.js";
+import { type Policies, checkLogSize, takeLog } from "./capture.js";
 import type { Result, Value } from "./driver.js";
 import { entryOf } from "./entry.js";
 import { SyncError, messageOf } from "./errors.js";
 import { type File, type LocalSchema, Mode } from "./file.js";
 import { type Stamp, append } from "./outbox.js";
 import { Queue } from "./queue.js";
-import { kindOf } from "./sql.js";
+import { convertRetyped } from "./retyped.js";
+import { checkAsks, describe } from "./sql.js";
 import { REFUSAL } from "./triggers.js";
 
 /** A boolean is stored as 1 or 0. */
@@ -29,16 +30,27 @@ export abstract class Executor {
 export class Transaction extends Executor {
   private readonly file: File;
   private readonly queue = new Queue();
+  private readonly schema: LocalSchema;
+  private readonly policies: Policies;
+  /** Those of the writes that it has made. */
+  private readonly verbs = new Set<string>();
   private ended?: Error;
 
-  private constructor(file: File) {
+  private constructor(file: File, schema: LocalSchema, policies: Policies) {
     super();
     this.file = file;
+    this.schema = schema;
+    this.policies = policies;
   }
 
   /** @internal Lends the file to `work`, within a transaction that the caller has begun. */
-  static async lend<T>(file: File, work: (tx: Transaction) => T | Promise<T>): Promise<T> {
-    const tx = new Transaction(file);
+  static async lend<T>(
+    file: File,
+    schema: LocalSchema,
+    policies: Policies,
+    work: (tx: Transaction) => T | Promise<T>,
+  ): Promise<T> {
+    const tx = new Transaction(file, schema, policies);
     const end = async () => {
       const cause = tx.ended;
       tx.ended = new SyncError(
@@ -64,9 +76,13 @@ export class Transaction extends Executor {
   executeRaw(sql: string, params: readonly Parameter[] = []): Promise<Result> {
     return this.queue.run(async () => {
       if (this.ended) throw this.ended;
-      kindOf(sql);
+      const statement = describe(sql);
+      checkAsks(statement, this.verbs);
       try {
-        return await run(this.file, sql, params);
+        if (statement.verb) await this.policies.note(this.file, statement.replaces);
+        const result = await run(this.file, this.schema, sql, params);
+        if (statement.verb) this.verbs.add(statement.verb);
+        return result;
       } catch (cause) {
         // `OR ROLLBACK` or a full disk ends the transaction, which takes the mode back too.
         const message = `SQLite rolled this transaction back: ${messageOf(cause)}`;
@@ -81,9 +97,16 @@ export class Transaction extends Executor {
   }
 }
 
-export async function run(file: File, sql: string, params: readonly Parameter[]): Promise<Result> {
+export async function run(
+  file: File,
+  schema: LocalSchema,
+  sql: string,
+  params: readonly Parameter[],
+): Promise<Result> {
   try {
-    return await file.driver.all(sql, params.map(checked));
+    const converted = convertRetyped(schema, sql);
+    const { columns, rows } = await file.driver.all(converted.sql, params.map(checked));
+    return { columns: columns.map(converted.restore), rows };
   } catch (cause) {
     const [, refusal] = messageOf(cause).split(REFUSAL);
     throw refusal ? new SyncError("NOT_SYNCABLE", REFUSAL + refusal, { cause }) : cause;
@@ -91,9 +114,14 @@ export async function run(file: File, sql: string, params: readonly Parameter[])
 }
 
 /** Adds what the open transaction has changed to the outbox. Returns whether that is anything. */
-export async function seal(file: File, schema: LocalSchema, stamp: Stamp): Promise<boolean> {
+export async function seal(
+  file: File,
+  schema: LocalSchema,
+  stamp: Stamp,
+  policies: Policies,
+): Promise<boolean> {
   await checkLogSize(file);
-  const ops = await takeLog(file, schema);
+  const ops = await takeLog(file, schema, policies);
   if (ops.length) await append(file, stamp, entryOf(schema.version, schema.tables, ops));
   return ops.length > 0;
 }

@@ -110,10 +110,11 @@ async function redo(file: File, schema: LocalSchema, plan: Plan, stamp: Stamp, k
     if ((await file.schema()) !== schema) {
       throw new SyncError("CONFLICT", "a pull has changed the file's tables: call adopt() again");
     }
-    await plan.redo(file);
+    const ops = await plan.redo(file);
     await checkLogSize(file);
+    await takeLog(file, schema);
     // It is pushed even with no operations, so that the home knows of it from now on.
-    await append(file, stamp, entryOf(schema.version, schema.tables, await takeLog(file, schema)));
+    await append(file, stamp, entryOf(schema.version, schema.tables, ops));
   };
   try {
     return await file.use(() => file.write(Mode.Capture, write));

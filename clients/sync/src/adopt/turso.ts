@@ -7,6 +7,7 @@ import { fromDriver, fromHex, isSame, readSql } from "../cells.js";
 import type { Driver, TursoFile, Value } from "../driver.js";
 import { SyncError } from "../errors.js";
 import type { Cell } from "../protocol.js";
+import { CLASH_NOTES, Notes } from "./notes.js";
 import { readRecord } from "./record.js";
 
 /** The last change that the home applied from the file. */
@@ -20,12 +21,19 @@ export interface Logged {
   before: Cell[];
   /** Empty for a delete. */
   after: Cell[];
+  /** The places of the columns that an update assigned to, if the client recorded them. */
+  assigned?: number[];
+  /** Whether a pull made this record, which then has the pulled row in place of the app's. */
+  isReplayed: boolean;
+  /** The notes that stand just before it. */
+  notes: Cell[][];
 }
 
 export interface OldTransaction {
   /** The number of its last change. */
   id: number;
   changes: Logged[];
+  notes: Notes;
   /** Whether the home may have applied some of it under another number. */
   mayBeApplied: boolean;
 }
@@ -46,10 +54,15 @@ export const INTERNAL = /^(turso_(cdc|sync_|tw_sync_)|__turso_internal|sqlite_(?
 export class OldFile {
   readonly client: string;
   private readonly copy: Driver;
+  /** The end of the last push to which the file got a reply. */
+  private readonly confirmed: NonNullable<Cursor>;
 
   constructor({ copy, info }: TursoFile) {
     this.copy = copy;
     this.client = /"client_unique_id"\s*:\s*"([^"]+)"/.exec(info)?.[1] ?? "";
+    const hint = (name: string) =>
+      Number(new RegExp(`"last_pushed_${name}_hint"\\s*:\\s*(\\d+)`).exec(info)?.[1] ?? 0);
+    this.confirmed = { pull_gen: hint("pull_gen"), change_id: hint("change_id") };
     if (!this.client) {
       throw new SyncError("FOREIGN_FILE", "this is not the -info file of Turso's sync client");
     }
@@ -88,29 +101,35 @@ export class OldFile {
     return (await this.rows<[number, number]>(sql, this.client))[0] ?? [0, 0];
   }
 
-  /** This goes by the home's cursor, since the file's own may be ahead of it or behind it. */
+  /** It leaves out only what both the home and the file have recorded as pushed. */
   async unpushed(home: Cursor): Promise<OldTransaction[]> {
     if (!(await this.has("turso_cdc"))) return [];
     const [generation, replayEnd] = await this.generation();
-    const log = await this.rows<[number, number, string, Value, string, string]>(
-      `SELECT change_id, change_type, table_name, ${readSql("id")}, hex(before), hex(after)
+    const placeOf = (it: Cursor) => (it?.pull_gen === generation ? it.change_id : 0);
+    const [applied, confirmed] = [placeOf(home), placeOf(this.confirmed)];
+    const log = await this.rows<[number, number, string, Value, string, string, string]>(
+      `SELECT change_id, change_type, table_name, ${readSql("id")},
+         hex(before), hex(after), hex(updates)
        FROM turso_cdc WHERE change_id > ? ORDER BY change_id`,
-      home?.pull_gen === generation ? home.change_id : 0,
+      Math.min(applied, confirmed),
     );
-    // A file that is behind the home's cursor was put back from a backup.
-    let doubtfulUpTo = home && home.pull_gen > generation ? Infinity : 0;
+    // A file that is behind the home's cursor has lost a reply, or else it was put back from a backup
+    // and has given the same numbers to other changes.
+    let doubtfulUpTo = applied > confirmed ? Math.max(applied, replayEnd) : 0;
+    if (home && home.pull_gen > generation) doubtfulUpTo = Infinity;
     const mayHaveLandedLate = home && home.pull_gen < generation;
     if (mayHaveLandedLate && !(await this.has(PULL_NOTES))) doubtfulUpTo = replayEnd;
 
-    const groups: { id: number; first: number; changes: Logged[] }[] = [];
+    const groups: (Omit<OldTransaction, "mayBeApplied"> & { first: number })[] = [];
     const images = new Map<string, Cell[]>();
-    let isOpen = false;
+    let [isOpen, notes] = [false, new Notes()];
     for (const [id, type, table, rowid, ...records] of log) {
       if (type === COMMIT) {
-        isOpen = false;
+        [isOpen, notes] = [false, new Notes()];
         continue;
       }
-      const [before, after] = records.map((hex) => (hex ? readRecord(fromHex(hex)) : []));
+      const [before, after, updates] = records.map((hex) => (hex ? readRecord(fromHex(hex)) : []));
+      if (table === CLASH_NOTES && OPS[type] === "insert") notes.add(after);
       if (mayHaveLandedLate && table.toLowerCase() === PULL_NOTES && after.length) {
         // If the pull's pages had an earlier cursor, it replayed a push that landed after them.
         const [began, seenGeneration, seenChange] = after;
@@ -119,16 +138,27 @@ export class OldFile {
       }
       if (INTERNAL.test(table)) continue;
       if (table === "sqlite_schema" && INTERNAL.test(String(after[1] ?? before[1]))) continue;
-      if (!isOpen) groups.push({ id, first: id, changes: [] });
+      if (!isOpen) groups.push({ id, first: id, changes: [], notes });
       isOpen = true;
       const group = groups[groups.length - 1];
       group.id = id;
       // The client logs an upsert's new row in place of its old one. Only an earlier change has that.
       const row = `${rowid} ${table}`;
-      const found = OPS[type] === "update" && isSame(before, after) ? images.get(row) : before;
+      const isUpsert = OPS[type] === "update" && !updates.length && isSame(before, after);
+      const found = isUpsert ? images.get(row) : before;
       images.set(row, after);
-      const change = { op: OPS[type], table, rowid: fromDriver(rowid) };
-      group.changes.push({ ...change, before: found ?? [], after });
+      // This record has a flag for each column, and then a value for each.
+      const assigned = updates.slice(0, updates.length / 2).flatMap((it, n) => (it ? [n] : []));
+      group.changes.push({
+        op: OPS[type],
+        table,
+        rowid: fromDriver(rowid),
+        before: found ?? [],
+        after,
+        ...(updates.length > 0 && { assigned }),
+        isReplayed: id <= replayEnd,
+        notes: notes.takeLatest(),
+      });
     }
     return groups.map(({ first, ...group }) => ({ ...group, mayBeApplied: first <= doubtfulUpTo }));
   }

@@ -197,6 +197,16 @@ fn offline_transactions_are_applied_once_or_kept_in_seeded_runs() {
 }
 
 #[test]
+fn offline_files_answer_as_the_home_does() {
+    run_offline("answers");
+}
+
+#[test]
+fn offline_files_of_several_versions_and_users_follow_random_releases() {
+    run_offline("releases");
+}
+
+#[test]
 fn offline_files_adopt_those_of_turso() {
     run_offline("adopt");
 }

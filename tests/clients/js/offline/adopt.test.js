@@ -50,7 +50,12 @@ const EXPECTED = {
     rows: [...SEEDED, "n 1 2"],
   },
   "pulled-since": { applied: 2, rows: ["1 1.0", "k 1 5", "n 9 9", "o 8 8", "q 3 4"] },
-  "reply-lost": { applied: 1, rows: [...SEEDED, "n 9 9"] },
+  // A file that was put back from a backup could have given the lost push's numbers to other changes.
+  "reply-lost": {
+    applied: 1,
+    unsafe: [["insert t", /may have applied it/]],
+    rows: [...SEEDED, "n 9 9"],
+  },
   "reply-lost-then-pulled": { applied: 1, rows: [...SEEDED, "n 9 9"] },
   "request-lost": { applied: 1, rows: [...SEEDED, "n 9 9"] },
   "landed-after-a-pull": {

@@ -10,7 +10,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { manage, regions } from "../cluster.js";
 import { APP, drizzle } from "./packed.js";
-import { backUp, failsWith, newPath, openPhone, workspace } from "./workspace.js";
+import { backUp, failsWith, newPath, officeOf, openPhone, workspace } from "./workspace.js";
 
 const T = "CREATE TABLE t(id TEXT PRIMARY KEY, a, b);";
 /** The home notes each insert, so that a second one shows even if the first row was deleted. */
@@ -171,6 +171,84 @@ test("another database of the same name takes neither a push nor a pull", async 
   await failsWith(again.push(), "CONFLICT");
   await failsWith(again.pull(), "CONFLICT");
   assert.deepEqual([await again.pending(), await again.rows(IDS)], [1, [["a"]]]);
+
+  const [{ id, code, changes }] = await again.rejected();
+  assert.deepEqual([code, changes[0].key], ["CONFLICT", { id: "a" }]);
+  await failsWith(again.dismiss(id), "CONFLICT");
+  const office = officeOf({ url: home.url, authToken: token });
+  await office(insert("b"));
+  await again.rejoin();
+  assert.deepEqual([await again.rejected(), await again.rows(IDS)], [[], [["a"], ["b"]]]);
+  await again.sync();
+  assert.deepEqual(await office(IDS), [["a"], ["b"]]);
+});
+
+test("a file doesn't rejoin a database whose tables are not those that it wrote", async () => {
+  const [home, other] = [await workspace(T), await workspace(T.replace("a, b", "b, a"))];
+  const phone = await home.syncedPhone();
+  await phone.execute(insert("a"));
+  const astray = await other.phone({ path: phone.path });
+  await failsWith(astray.rejoin(), "CONFLICT");
+  await phone.sync();
+  assert.deepEqual([await home.office(IDS), await other.office(IDS)], [[["a"]], []]);
+});
+
+test("a dependent transaction is retried only after its cause, in a file of the first release too", async () => {
+  const home = await workspace(T);
+  const first = await home.syncedPhone();
+  await first.execute(insert("a"));
+  await first.execute("UPDATE t SET a = 7");
+  await first.raw.exec(`ALTER TABLE _tidewater_outbox DROP first_id;
+    UPDATE _tidewater_schema SET objects = (SELECT group_concat(sql, ';') FROM
+      (SELECT sql FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*' ORDER BY name))`);
+  await first.close();
+  await home.office(insert("a"));
+  const phone = await home.phone({ path: first.path });
+  await failsWith(phone.sync(), "REJECTED");
+  const ids = async () => (await phone.rejected()).map((it) => it.id);
+  const [cause, dependent] = await ids();
+  await phone.retry(cause);
+  await failsWith(phone.sync(), "REJECTED");
+  assert.deepEqual(await ids(), [cause, dependent]);
+  await failsWith(phone.retry(dependent), "DEPENDS_ON_REJECTED");
+  await home.office("DELETE FROM t");
+  for (const id of await ids()) await phone.retry(id);
+  await phone.sync();
+  assert.deepEqual(await home.office("SELECT * FROM t"), [["a", 7, 2]]);
+});
+
+test("SQLite's functions on the last write are refused unless that was the app's", async () => {
+  const home = await workspace("CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, a)");
+  const phone = await home.syncedPhone();
+  const ask = "SELECT changes() AS rows, last_insert_rowid() AS id";
+  await phone.transaction(async (tx) => {
+    await failsWith(tx.execute(ask), "NOT_SYNCABLE");
+    await tx.execute("REPLACE INTO t VALUES (600, 0), (700, 0)");
+    assert.deepEqual(await tx.execute(ask), [{ rows: 2, id: 700 }]);
+    await failsWith(tx.execute("SELECT total_changes()"), "NOT_SYNCABLE");
+  });
+  await failsWith(phone.execute("SELECT last_insert_rowid()"), "NOT_SYNCABLE");
+});
+
+test("no form of SQL writes to the marks, or makes their table", async () => {
+  const [home, marks] = [await workspace(T), "tidewater_sync_writers"];
+  const refuses = (/** @type {string} */ sql) =>
+    assert.rejects(home.office(sql), /only sync may/, sql);
+  await home.office("CREATE TABLE own(writer, first, last, rejection)");
+  await refuses(`CREATE TABLE ${marks.toUpperCase()}(writer)`);
+  await refuses(`CREATE VIEW ${marks} AS SELECT 1`);
+  await refuses(`ALTER TABLE own RENAME TO ${marks}`);
+  const phone = await home.syncedPhone();
+  await phone.execute(insert("a"));
+  await phone.sync();
+  for (const end of ["", ";"])
+    await refuses(`INSERT OR IGNORE INTO ${marks} VALUES (?, ?, ?, ?)${end}`);
+  await refuses(`INSERT INTO ${marks} VALUES ('w', 0, 9, NULL)`);
+  await refuses(`ALTER TABLE ${marks} ALTER COLUMN last TO last TEXT`);
+  await home.office(`CREATE TRIGGER g AFTER INSERT ON own
+    BEGIN REPLACE INTO ${marks} SELECT writer, 0, 0, NULL FROM ${marks}; END`);
+  await refuses("INSERT INTO own DEFAULT VALUES");
+  assert.deepEqual(await home.office(`SELECT last FROM ${marks}`), [[1]]);
 });
 
 for (const isRetired of [false, true]) {

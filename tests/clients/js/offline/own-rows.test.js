@@ -226,9 +226,66 @@ test("the database's newest rules hold for phones of older versions too", async 
   assert.deepEqual(await idsOn(updated), ["jb", "nb", "vb"]);
 });
 
+test("a user's REPLACE removes only that user's rows", async () => {
+  const w = await workspace(`CREATE TABLE jobs (id TEXT PRIMARY KEY, tech TEXT, code);
+    CREATE UNIQUE INDEX codes ON jobs(lower(code)); PRAGMA sync = 'jobs by tech'`);
+  await w.office("INSERT INTO jobs VALUES ('a', 'ann', 'A'), ('b', 'bo', 'B'), ('c', 'ann', 'C')");
+  const ann = await phoneOf(w, "ann");
+  await ann.sync();
+  for (const [sql, codes] of /** @type {[string, string[]][]} */ ([
+    ["REPLACE INTO jobs VALUES ('b', 'ann', 'X')", ["NOT_OWNED"]],
+    ["REPLACE INTO jobs VALUES ('a', 'ann', 'b')", ["CONSTRAINT"]],
+    ["REPLACE INTO jobs VALUES ('n', 'ann', 'b')", ["CONSTRAINT"]],
+    ["UPDATE OR REPLACE jobs SET id = 'b' WHERE id = 'a'", ["CONSTRAINT"]],
+    ["UPDATE OR REPLACE jobs SET code = 'b' WHERE id = 'a'", ["CONSTRAINT"]],
+    ["REPLACE INTO jobs VALUES ('a', 'ann', 'c')", []],
+  ])) {
+    await ann.execute(sql);
+    assert.deepEqual(await rejections(ann), codes, sql);
+  }
+  assert.deepEqual(await w.office("SELECT * FROM jobs ORDER BY id"), [
+    ["a", "ann", "c"],
+    ["b", "bo", "B"],
+  ]);
+});
+
+test("a user who gives a parent a key gains no children, in any version's tables", async () => {
+  const children = (/** @type {string} */ name) =>
+    `CREATE TABLE ${name} (id TEXT PRIMARY KEY, job TEXT); PRAGMA sync = '${name} by job in jobs';`;
+  const w = await workspace(`CREATE TABLE jobs (id TEXT PRIMARY KEY COLLATE NOCASE, tech TEXT);
+    PRAGMA sync = 'jobs by tech'; ${children("visits")} ${children("dropped")}`);
+  await w.office("INSERT INTO dropped VALUES ('his', 'd')");
+  await w.publish("DROP TABLE dropped; PRAGMA sync = 'dropped by job in jobs'");
+  await w.publish(children("added"));
+  await w.office("INSERT INTO jobs VALUES ('own', 'ann')");
+  await w.office("INSERT INTO visits VALUES ('his', 'v'), ('hers', 'own')");
+  await w.office("INSERT INTO added VALUES ('his', 'a'), ('hers', 'own')");
+  const ann = await phoneOf(w, "ann", 2);
+  await ann.sync();
+  for (const key of ["V", "d", "a"]) {
+    for (const sql of [
+      `INSERT INTO jobs VALUES ('${key}', 'ann')`,
+      `REPLACE INTO jobs VALUES ('${key}', 'ann')`,
+      `UPDATE jobs SET id = '${key}'`,
+    ]) {
+      await ann.execute(sql);
+      assert.deepEqual(await rejections(ann), ["NOT_OWNED"], sql);
+    }
+  }
+  await ann.transaction(async (tx) => {
+    await tx.execute("DELETE FROM jobs");
+    await tx.execute("INSERT INTO visits VALUES ('early', 'new')");
+    await tx.execute("INSERT INTO jobs VALUES ('own', 'ann'), ('new', 'ann')");
+  });
+  assert.deepEqual(await rejections(ann), []);
+  assert.deepEqual(await idsOn(ann, ["jobs", "visits"]), ["early", "hers", "new", "own"]);
+});
+
 test("a dropped table's rule can be taken back", async () => {
   const w = await fill(await workspace(SCHEMA));
-  await w.publish("DROP TABLE tags; DROP TABLE prices; PRAGMA sync = 'tags none'");
+  await w.publish(
+    "DROP TABLE tags; DROP TABLE prices; PRAGMA sync = 'tags none'; PRAGMA sync = 'prices read_only'",
+  );
   const ann = await phoneOf(w, "ann");
   await ann.sync();
   assert.deepEqual(await idsOn(ann, ["prices"]), ["prices-1"]);
@@ -268,7 +325,7 @@ for (const [before, after, first, second] of [
     await whole.execute("DELETE FROM jobs");
     assert.deepEqual(await rejections(whole), ["NOT_WRITABLE"]);
     assert.deepEqual(await w.office("SELECT tech FROM jobs ORDER BY 1"), [["ann"], ["bo"]]);
-    await w.publish("DROP TABLE visits; DROP TABLE jobs");
+    await w.publish(`DROP TABLE visits; DROP TABLE jobs; ${rules}`);
     const fresh = await phoneOf(w, "ann");
     await assert.rejects(fresh.sync(), { code: "CONFLICT", message: /update the app/ });
   });

@@ -266,12 +266,12 @@ const STATEMENTS = {
     steps: ["UPDATE t SET id = 1, a = 2", "UPDATE t SET id = 1", "UPDATE t SET rowid = 5", pull],
     rows: [[5, 2, 1]],
   },
-  "REPLACE keeps the row's children": {
+  "REPLACE cascades to the row's children, as it does at the home": {
     schema: T + CHILD,
     seed: K,
     steps: [child, "REPLACE INTO t VALUES ('k', 5, 6)", pull],
     query: WITH_CHILD,
-    rows: [["k", 5, 6, "c"]],
+    rows: [["k", 5, 6, null]],
   },
   ...Object.fromEntries(
     [
@@ -279,9 +279,10 @@ const STATEMENTS = {
       ["TEXT COLLATE RTRIM", "'k'", "'k '", "k "],
       ["", "1", "1.0", 1],
     ].map(([type, key, equal, shown]) => [
-      `REPLACE of ${key} by the equal key ${equal} keeps the row's children`,
+      `REPLACE of ${key} by the equal key ${equal} keeps children that don't cascade`,
       {
-        schema: `CREATE TABLE t(id ${type} PRIMARY KEY, a, b); ${CHILD}`,
+        schema: `CREATE TABLE t(id ${type} PRIMARY KEY, a, b);
+          CREATE TABLE c(id TEXT PRIMARY KEY, t REFERENCES t);`,
         seed: `INSERT INTO t VALUES (${key}, 1, 2)`,
         steps: [
           office(`INSERT INTO c VALUES ('c', ${key})`),
@@ -293,6 +294,45 @@ const STATEMENTS = {
       },
     ]),
   ),
+  "REPLACE fires the triggers that it fires at the home, whatever it displaces": {
+    schema: `${UNIQUE} CREATE TABLE seen(what);
+      ${["INSERT", "UPDATE", "DELETE"].map((it) => `CREATE TRIGGER "${it}" AFTER ${it} ON t BEGIN INSERT INTO seen VALUES ('${it}'); END;`).join("")}`,
+    seed: `${KM}, ('n', 5, 6)`,
+    steps: [
+      office("DELETE FROM seen"),
+      "REPLACE INTO t VALUES ('k', 3, 2)",
+      "UPDATE OR REPLACE t SET b = 6 WHERE id = 'k'",
+      pull,
+    ],
+    query: "SELECT what FROM seen UNION ALL SELECT id FROM t",
+    rows: [["INSERT"], ["UPDATE"], ["k"]],
+  },
+  "REPLACE meets a row that the phone has not pulled, and a later insert doesn't": {
+    steps: [
+      office(KM),
+      "REPLACE INTO t VALUES ('k', 5, 6)",
+      (phone) =>
+        phone.transaction(async (tx) => {
+          await tx.execute("SAVEPOINT s");
+          await tx.execute("REPLACE INTO t VALUES ('x', 0, 0)");
+          await tx.execute("ROLLBACK TO s");
+          await tx.execute("INSERT INTO t VALUES ('m', 0, 0)");
+        }),
+      pull,
+    ],
+    rows: [
+      ["k", 5, 6],
+      ["m", 3, 4],
+    ],
+    rejected: ["CONSTRAINT"],
+  },
+  "a table's own ON CONFLICT REPLACE doesn't let an update delete rows unasked": {
+    schema: "CREATE TABLE t(id TEXT PRIMARY KEY, a UNIQUE ON CONFLICT REPLACE, b);",
+    seed: K,
+    steps: ["UPDATE t SET a = 3", office("INSERT INTO t VALUES ('m', 3, 4)")],
+    rows: [...UNCHANGED, ["m", 3, 4]],
+    rejected: ["CONSTRAINT"],
+  },
   "REPLACE displaces another row too": {
     schema: UNIQUE,
     seed: KM,

@@ -47,7 +47,7 @@ mod types;
 /// Runs a case in the folder that `module` is named after. A case that is skipped doesn't hold.
 fn holds(module: &str, name: &str) {
     let folder = module.rsplit("::").next().unwrap();
-    crate::clients::install("js");
+    crate::clients::install(if folder == "sync" { "sync" } else { "js" });
     crate::clients::install("python");
     let mut run = Command::new(crate::analysts::install().join(".venv/bin/python"));
     run.current_dir(repository().join("tests/cases")).env("TIDEWATER", PROGRAM);

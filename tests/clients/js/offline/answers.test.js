@@ -1,0 +1,117 @@
+// After a release, a phone's file answers each query as the home does for the phone's version.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { failsWith, workspace } from "./workspace.js";
+
+/** @import { Workspace } from "./workspace.js" */
+
+/** @type {(home: Workspace, version: number, queries: string[]) => Promise<void>} */
+async function compare(home, version, queries) {
+  const phone = await home.syncedPhone({ version });
+  for (const query of queries) {
+    assert.deepEqual(
+      await phone.rows(query),
+      await home.office(query, version),
+      `${version}: ${query}`,
+    );
+  }
+  await phone.close();
+}
+
+/** Version 1 has `cost` as text, and version 2 as a number. Each has written some of the rows. */
+async function retyped() {
+  const home =
+    await workspace(`CREATE TABLE jobs(id TEXT PRIMARY KEY, cost TEXT, is_low AS (cost < 50));
+    CREATE TABLE parts(id TEXT PRIMARY KEY, job TEXT, cost REAL);
+    CREATE VIEW dear AS SELECT id, cost AS price FROM jobs WHERE cost > 100`);
+  await home.office("INSERT INTO jobs VALUES ('a', '007'), ('b', '500'), ('c', 'x'), ('d', NULL)");
+  await home.office("INSERT INTO parts VALUES ('p', 'a', 7), ('q', 'b', 20)");
+  await home.publish("ALTER TABLE jobs ALTER COLUMN cost TO cost INTEGER");
+  await home.office("INSERT INTO jobs VALUES ('e', 30), ('f', 1000), ('g', 2.5)");
+  return home;
+}
+
+test("statements, views and formulas compare a retyped column by the home's rules", async () => {
+  const filters =
+    `cost > 100 | 100 < j.cost | cost = 7 | cost = '30' | cost IN (7, '500') | (cost) <= 30
+    | cost BETWEEN 5 AND 40 | cost LIKE '00%' | length(cost) = 3 | typeof(cost) = 'text' | is_low
+    | cost + 1 = 8 | coalesce(cost, 0) > 100 | CASE cost WHEN 7 THEN 1 END | cost IS NULL
+    | cost = (SELECT max(cost) FROM jobs) | 7 IN (SELECT cost FROM jobs) | CAST(cost AS TEXT) = '007'
+    | EXISTS (SELECT 1 FROM parts WHERE cost = 7 AND job = j.id)
+    | cost IN (SELECT cost FROM parts)`.split("|");
+  const queries = [
+    ...filters.map((it) => `SELECT id, cost FROM jobs j WHERE ${it} ORDER BY id`),
+    "SELECT * FROM jobs ORDER BY cost, id",
+    "SELECT id, cost c FROM jobs ORDER BY c DESC, id",
+    "SELECT id, jobs.cost FROM jobs ORDER BY 2, 1",
+    "SELECT id, cost || '!', coalesce(cost, 0), cost > 20 FROM jobs ORDER BY id",
+    "SELECT min(cost), max(cost), sum(cost), count(cost) FROM jobs WHERE id != 'c'",
+    "SELECT id, rank() OVER (ORDER BY cost) FROM jobs ORDER BY id",
+    "SELECT id, c FROM (SELECT id, cost AS c FROM jobs) WHERE c > 100 ORDER BY id",
+    "WITH w(id, cost) AS (SELECT id, cost FROM jobs) SELECT * FROM w WHERE cost < 40 ORDER BY id",
+    "SELECT j.id, p.cost FROM jobs AS j JOIN parts p ON j.cost = p.cost WHERE p.cost > 1",
+    "SELECT * FROM dear ORDER BY id",
+    "SELECT id FROM dear WHERE price < 600 ORDER BY price, id",
+  ];
+  const home = await retyped();
+  for (const version of [1, 2]) await compare(home, version, queries);
+});
+
+test("a phone's writes pick the rows that they would at the home", async () => {
+  const [home, twin] = [await retyped(), await retyped()];
+  const phone = await home.syncedPhone({ version: 2 });
+  for (const sql of [
+    "DELETE FROM jobs WHERE cost > 100 RETURNING cost > 0",
+    "INSERT INTO jobs(id, cost) SELECT 'h', cost FROM jobs WHERE cost = 7",
+    `INSERT INTO jobs(id, cost) VALUES ('e', '040'), ('g', '01')
+     ON CONFLICT(id) DO UPDATE SET cost = excluded.cost WHERE excluded.cost > cost`,
+    "UPDATE jobs SET id = id || 2 WHERE cost < 10 AND cost > 5",
+  ]) {
+    assert.deepEqual(await phone.rows(sql), await twin.office(sql), sql);
+  }
+  await phone.sync();
+  const rows = "SELECT id || quote(cost) FROM jobs ORDER BY id";
+  assert.deepEqual(await home.office(rows), await twin.office(rows));
+  assert.deepEqual(await phone.execute("SELECT max(cost) FROM jobs"), [{ "max(cost)": 40 }]);
+  const unclear = "SELECT 1 FROM jobs JOIN parts USING (cost) WHERE cost > 1";
+  await failsWith(phone.execute(unclear), "NOT_SYNCABLE");
+});
+
+test("a check on a retyped column takes and refuses what the home's does", async () => {
+  const home = await workspace("CREATE TABLE t(id TEXT PRIMARY KEY, n TEXT)");
+  await home.office("INSERT INTO t VALUES ('a', '7')");
+  await home.publish("ALTER TABLE t ALTER COLUMN n TO n INTEGER CHECK (n < 100)");
+  const phone = await home.syncedPhone({ version: 2 });
+  await phone.execute("UPDATE t SET n = '08'");
+  await assert.rejects(phone.execute("UPDATE t SET n = '500'"), /CHECK/);
+  await phone.sync();
+});
+
+test("an older phone computes a generated column by the newest type and collation", async () => {
+  const table = (/** @type {string[]} */ ...[name, collation, type]) =>
+    `CREATE TABLE ${name}(id TEXT PRIMARY KEY, a TEXT ${collation}, is_x AS (a = 'x'), n ${type} AS (length(a)));`;
+  const home = await workspace(table("t", "", "TEXT"));
+  await home.office("INSERT INTO t VALUES ('a', 'X')");
+  await home.publish(`${table("new", "COLLATE NOCASE", "REAL")}
+    INSERT INTO new SELECT id, a FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t`);
+  await compare(home, 1, ["SELECT is_x, quote(n) FROM t"]);
+});
+
+test("a dropped formula gives NULL for a row that it can't parse", async () => {
+  const home =
+    await workspace(`CREATE TABLE t(id TEXT PRIMARY KEY, j, k AS (json_extract(j, '$.k')));
+    CREATE INDEX by_m ON t(id) WHERE j ->> 'm'`);
+  await home.publish("DROP INDEX by_m; ALTER TABLE t DROP k");
+  await home.office("INSERT INTO t VALUES ('a', '{k: 1}'), ('b', 'no JSON')");
+  await compare(home, 1, ["SELECT * FROM t ORDER BY id"]);
+});
+
+test("strings in double quotes work in formulas and views", async () => {
+  const home = await workspace(`CREATE TABLE t("id" TEXT PRIMARY KEY, state DEFAULT "new",
+      is_open AS ("state" = "open")); CREATE VIRTUAL TABLE search USING fts5(body);
+    CREATE VIEW found AS SELECT * FROM search;
+    CREATE VIEW v AS SELECT "id" AS "key", "it's" AS s FROM t WHERE state = "open" ORDER BY "key"`);
+  await home.office("INSERT INTO t VALUES ('a', 'open'), ('b', 'done')");
+  await compare(home, 1, ["SELECT * FROM t ORDER BY id", "SELECT * FROM v"]);
+});
