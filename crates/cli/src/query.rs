@@ -1,6 +1,6 @@
 //! `tidewater query`: SQL across all of an app's databases, at one snapshot.
 
-use crate::remote::{Remote, name};
+use crate::remote::{Remote, name, print};
 use crate::shell::{self, Shell};
 use crate::table::{self, count, list};
 use anyhow::{Context, Result};
@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use tidewater_client::json;
 use tidewater_model::Moment;
 
 #[derive(clap::Args)]
@@ -121,11 +122,18 @@ impl Shell for Session<'_> {
     }
 
     fn execute(&mut self, statement: &str) -> Result<()> {
-        let reply = self.remote.post("/v1/lake/query", self.request(statement))?;
+        let body = self.request(statement);
+        let request = || self.remote.request(Method::POST, "/v1/lake/query").json(&body);
+        let text = self.remote.patiently(request)?.text();
+        let text = text.map_err(|error| self.remote.explain(error.into()))?;
+        let reply = json::parse(&text).context("the reply is not JSON")?;
         let rows = list(&reply["rows"]);
-        self.remote.show(&reply, |reply| {
-            table::rows(list(&reply["columns"]).iter().filter_map(Value::as_str), rows)
-        })?;
+        // A numeric may have more digits than a parsed number keeps, so both forms go by the reply's text.
+        let columns = list(&reply["columns"]).iter().filter_map(Value::as_str);
+        match self.remote.json {
+            true => print(&text)?,
+            false => print(&table::exact_rows(columns, &text)?)?,
+        }
         let read = self.moment_read(reply["snapshot"].as_u64());
         self.remote.remark(&format!("{} at {read}.", count(rows.len(), "row")));
         self.warn_of(

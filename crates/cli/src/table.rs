@@ -4,11 +4,30 @@ use base64::Engine;
 use bytesize::ByteSize;
 use comfy_table::{Cell, CellAlignment, Table, TableComponent, presets};
 use serde_json::Value;
+use serde_json::value::RawValue;
+use std::collections::HashMap;
+use tidewater_client::json;
 
 /// A query's result. Numbers line up on the right.
 pub fn rows<'a>(columns: impl IntoIterator<Item = &'a str>, rows: &[Value]) -> String {
     let cells = |row: &Value| list(row).iter().map(|value| cell(value, text(value))).collect();
     draw(columns, rows.iter().map(cells))
+}
+
+/// The same for the `rows` of a reply's text. Each number keeps all of its digits.
+pub fn exact_rows<'a>(
+    columns: impl IntoIterator<Item = &'a str>,
+    reply: &str,
+) -> serde_json::Result<String> {
+    let fields: HashMap<String, &RawValue> = serde_json::from_str(reply)?;
+    let rows: Vec<Vec<&RawValue>> =
+        serde_json::from_str(fields.get("rows").map_or("[]", |it| it.get()))?;
+    let exact = |raw: &&RawValue| {
+        let value = json::parse(raw.get())?;
+        Ok(cell(&value, if value.is_number() { raw.get().into() } else { text(&value) }))
+    };
+    let cells = rows.iter().map(|row| row.iter().map(exact).collect());
+    Ok(draw(columns, cells.collect::<serde_json::Result<Vec<_>>>()?.into_iter()))
 }
 
 /// A list of objects, with a heading and a key for each column.

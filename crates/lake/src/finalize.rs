@@ -35,9 +35,20 @@ impl Lake {
         Ok(head.declared_types_from.is_some_and(|first| first.0 <= snapshot))
     }
 
-    /// When that was, if the newest `head` that this node has seen says so.
+    /// The same for cluster version 5.
+    pub async fn has_revised_types(&self, snapshot: SnapshotId) -> Result<bool> {
+        let head = self.objects.at_least(snapshot).await?;
+        Ok(head.revised_types_from.is_some_and(|first| first.0 <= snapshot))
+    }
+
+    /// When version 4 was finalized, if the newest `head` that this node has seen says so.
     pub fn declared_types_since(&self) -> Option<Timestamp> {
         self.objects.latest().declared_types_from.map(|first| first.1)
+    }
+
+    /// The same for version 5.
+    pub fn revised_types_since(&self) -> Option<Timestamp> {
+        self.objects.latest().revised_types_from.map(|first| first.1)
     }
 
     /// Asks the committer once. [`Lake::head_version`] then says what came of it.

@@ -26,6 +26,11 @@ pub enum TimeUnit {
     JulianDays,
 }
 
+impl TimeUnit {
+    pub const ALL: [Self; 4] =
+        [Self::Seconds, Self::Milliseconds, Self::Microseconds, Self::JulianDays];
+}
+
 const NAMES: [(&str, TimeUnit); 4] = [
     ("seconds", TimeUnit::Seconds),
     ("milliseconds", TimeUnit::Milliseconds),

@@ -121,7 +121,8 @@ AFTER_THE_UNIT: dict[str, Expected] = {
     "SELECT sum(cost), max(cost + 1) FROM parts WHERE fits(cost)": [[12, 8]],
     "SELECT sum(cost) FROM parts": ("id = 2", "acme", "'free'"),
     "SELECT count(*) FROM parts WHERE id <> 2 AND sold > '2027-01-05T12:00:00Z'": [[2]],
-    "SELECT max(sold) > '2027-01-05T12:00:00Z' FROM parts": ("as text",),
+    "SELECT max(sold) > '2027-01-05T12:00:00Z' FROM parts": ("id = 2", "acme", "'never'"),
+    "SELECT max(sold) FROM parts WHERE fits(sold)": [[AT]],
 }  # fmt: skip
 
 with cluster("--lakes", 1) as c:

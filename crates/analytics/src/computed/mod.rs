@@ -4,6 +4,7 @@
 //! give. What can't be had that way is refused by name. Their types aren't known beforehand, so a
 //! query first runs them once to see which storage classes they hold at its moment.
 
+mod arms;
 mod classes;
 mod generated;
 mod run_view;
@@ -11,6 +12,7 @@ mod scratch;
 mod variants;
 mod views;
 
+pub use arms::{Arm, arms_of_view};
 pub use classes::{ClassesHeld, held_by};
 pub use generated::{Generator, virtual_columns};
 pub use scratch::add_missing;

@@ -15,7 +15,7 @@ use tidewater_schema::sql::{Tokens, commas, mentions, quote, target};
 const UNREPEATABLE: [&str; 5] =
     ["random", "randomblob", "changes", "total_changes", "last_insert_rowid"];
 
-const STEPS_TO_DESCRIBE: i32 = 1_000_000;
+pub(super) const STEPS_TO_DESCRIBE: i32 = 1_000_000;
 
 pub struct AppView {
     pub name: String,
@@ -52,7 +52,7 @@ pub fn describe_views(schema: &Schema) -> Vec<AppView> {
 }
 
 /// The view and those that it may read, itself first.
-fn views_under<'a>(schema: &'a Schema, name: &str) -> Vec<&'a Object> {
+pub(super) fn views_under<'a>(schema: &'a Schema, name: &str) -> Vec<&'a Object> {
     let views = || schema.objects.iter().filter(|object| object.kind == ObjectKind::View);
     let mut found: Vec<_> = views().filter(|view| view.name == name).collect();
     while let Some(next) = views().find(|it| !found.contains(it) && is_named(&found, &it.name)) {
@@ -65,7 +65,7 @@ fn is_named(views: &[&Object], name: &str) -> bool {
     views.iter().any(|view| mentions(&view.sql, name))
 }
 
-fn tables_under<'a>(schema: &'a Schema, views: &[&Object]) -> Vec<&'a Table> {
+pub(super) fn tables_under<'a>(schema: &'a Schema, views: &[&Object]) -> Vec<&'a Table> {
     schema.tables.iter().filter(|table| !table.shadow && is_named(views, &table.name)).collect()
 }
 
@@ -105,7 +105,7 @@ pub fn origins_in_view(schema: &Schema, name: &str) -> Option<Vec<Option<(TableI
     about.query_map([name], |row| row.get(0).map(origin)).ok()?.map(Result::ok).collect()
 }
 
-fn indexes_on<'a>(schema: &'a Schema, tables: &[&Table]) -> Vec<&'a Object> {
+pub(super) fn indexes_on<'a>(schema: &'a Schema, tables: &[&Table]) -> Vec<&'a Object> {
     let is_on = |sql| tables.iter().any(|table| target(sql).eq_ignore_ascii_case(&table.name));
     schema.objects.iter().filter(|it| it.kind == ObjectKind::Index && is_on(&it.sql)).collect()
 }

@@ -1,88 +1,132 @@
 //! Which of an app's columns have a declared type, at one version.
 
-use super::{Declaration, DeclaredType};
-use crate::computed::{AppView, origins_in_view, tables_of_view};
-use std::collections::{BTreeMap, HashSet};
+use super::past::{OtherUnit, Past};
+use super::views::{Verdict, by_arms, by_one_arm};
+use super::{Declaration, DeclaredType, Rules};
+use crate::computed::{AppView, arms_of_view};
+use std::collections::BTreeMap;
 use tidewater_lake::App;
-use tidewater_model::schema::Table;
+use tidewater_model::schema::AppVersion;
 use tidewater_model::{ColumnId, Result, TableId};
 use tidewater_schema::{retyped_columns_in, time_units};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct DeclaredColumn {
     pub declaration: Declaration,
-    /// Whether a release has changed what SQLite converts its values to.
+    /// Whether its values were written for other types too, as after a release that changed what SQLite
+    /// converts them to. A result then shows them as they were written.
     pub is_retyped: bool,
 }
 
-/// The default is for a snapshot from before declared types, and has none.
+pub(super) type Columns = BTreeMap<(TableId, ColumnId), DeclaredColumn>;
+
 #[derive(Debug, Default)]
-pub struct Declarations(Option<BTreeMap<(TableId, ColumnId), DeclaredColumn>>);
+pub struct Declarations {
+    pub rules: Rules,
+    columns: Columns,
+    /// The columns that operations get as they were written, with the types that they lack.
+    lacking: Columns,
+    other_units: BTreeMap<(TableId, ColumnId), Vec<OtherUnit>>,
+}
 
 impl Declarations {
-    pub fn of(app: &App, views: &[AppView]) -> Result<Self> {
-        let (schema, units) = (&app.version.schema, time_units(&app.version)?);
+    pub fn of(rules: Rules, app: &App, past: &Past, views: &[AppView]) -> Result<Self> {
+        if rules == Rules::Values {
+            return Ok(Self::default());
+        }
         // What a staged retype writes is in the lake already.
-        let retyped = retyped_columns_in(app.staged.as_ref().unwrap_or(&app.version))?;
-        let mut all = BTreeMap::new();
-        for table in &schema.tables {
-            for column in &table.columns {
-                let id = (table.id, column.id);
-                let declared = DeclaredType::of(&column.declared_type);
-                let declaration = match (declared, units.of_columns.get(&id).copied()) {
-                    (Some(of), own) if of.is_time() => {
-                        Declaration { of, unit: own.or(units.of_app) }
-                    }
-                    // Drizzle declares its times as integers.
-                    (_, unit @ Some(_)) if declared != Some(DeclaredType::Text) => {
-                        Declaration { of: DeclaredType::Timestamp, unit }
-                    }
-                    (Some(of), _) => of.into(),
-                    (None, _) => continue,
-                };
-                all.insert(id, DeclaredColumn { declaration, is_retyped: retyped.contains(&id) });
-            }
+        let first = as_stated(&app.version, app.staged.as_ref().unwrap_or(&app.version))?;
+        let (mut revised, mut other_units) =
+            (as_stated(&app.version, &app.version)?, BTreeMap::new());
+        for (id, column) in &mut revised {
+            let others = past.other_units(*id, column.declaration.unit);
+            column.declaration =
+                column.declaration.revised().with_units(others.iter().map(|it| it.unit));
+            column.is_retyped &= past.released_a_retype(*id);
+            other_units.extend((!others.is_empty()).then_some((*id, others)));
         }
+        add_json(&app.version, &mut revised);
+        let [mut first, mut revised, mut doubtful] = [first, revised, Columns::new()];
+        let schema = &app.version.schema;
         for view in views.iter().filter_map(|view| view.table.as_ref().ok()) {
-            let (origins, tables) =
-                (origins_in_view(schema, &view.name), tables_of_view(schema, &view.name));
-            for (place, column) in view.columns.iter().enumerate() {
-                let found = match origins.as_ref().and_then(|it| it.get(place)) {
-                    Some(origin) => origin.and_then(|it| all.get(&it).copied()),
-                    None => of_compounds_column(&all, &tables, &column.declared_type),
+            let (firsts, arms) =
+                (by_one_arm(&first, schema, view), arms_of_view(schema, &view.name));
+            for (place, (column, one_arm)) in view.columns.iter().zip(firsts).enumerate() {
+                let id = (view.id, column.id);
+                let arms = arms.as_ref().and_then(|it| it.get(place)).cloned().unwrap_or_default();
+                first.extend(one_arm.map(|it| (id, it)));
+                match by_arms(&revised, &arms, one_arm) {
+                    Verdict::Typed(typed) => revised.insert(id, typed),
+                    Verdict::Doubtful(typed) => doubtful.insert(id, typed),
+                    Verdict::Untyped => None,
                 };
-                all.extend(found.map(|it| ((view.id, column.id), it)));
             }
         }
-        Ok(Self(Some(all)))
-    }
-
-    /// Whether the snapshot has declared types at all.
-    pub fn apply(&self) -> bool {
-        self.0.is_some()
+        if rules == Rules::Revised {
+            return Ok(Self { rules, columns: revised, lacking: doubtful, other_units });
+        }
+        let mut lacking = doubtful;
+        for (id, column) in revised {
+            match first.get(&id) {
+                Some(retyped) if retyped.is_retyped => lacking.insert(id, *retyped),
+                Some(_) => None,
+                None => lacking.insert(id, DeclaredColumn { is_retyped: false, ..column }),
+            };
+        }
+        Ok(Self { rules, columns: first, lacking, other_units })
     }
 
     pub fn get(&self, table: TableId, column: ColumnId) -> Option<DeclaredColumn> {
-        self.0.as_ref()?.get(&(table, column)).copied()
+        self.columns.get(&(table, column)).copied()
+    }
+
+    /// Whether a result shows any column otherwise than operations get it.
+    pub fn has_bare_columns(&self) -> bool {
+        self.rules == Rules::Revised && self.columns.values().any(|it| it.is_retyped)
+    }
+
+    pub fn lacked_by(&self, table: TableId, column: ColumnId) -> Option<DeclaredColumn> {
+        self.lacking.get(&(table, column)).copied()
+    }
+
+    /// The versions that have stated another unit for a column than the released one does.
+    pub fn other_units(&self, table: TableId, column: ColumnId) -> &[OtherUnit] {
+        self.other_units.get(&(table, column)).map_or(&[], Vec::as_slice)
     }
 }
 
-/// SQLite gives a compound's column the declaration of one arm. Other arms may rightly give other
-/// storage classes, so only a type that isn't one of those counts. A time has a unit only if all the
-/// times in the view's tables agree on it.
-fn of_compounds_column(
-    known: &BTreeMap<(TableId, ColumnId), DeclaredColumn>,
-    tables: &[&Table],
-    declared: &str,
-) -> Option<DeclaredColumn> {
-    let of = DeclaredType::of(declared).filter(|it| it.own_class().is_none())?;
-    let ids = tables.iter().flat_map(|table| table.columns.iter().map(|it| (table.id, it.id)));
-    let is_alike = |it: DeclaredType| it == of || (it.is_time() && of.is_time());
-    let alike = Vec::from_iter(
-        ids.filter_map(|id| known.get(&id)).filter(|it| is_alike(it.declaration.of)),
-    );
-    let units = HashSet::<_>::from_iter(alike.iter().map(|it| it.declaration.unit));
-    let unit = units.iter().next().copied().flatten().filter(|_| units.len() == 1);
-    let is_retyped = alike.iter().any(|it| it.is_retyped);
-    Some(DeclaredColumn { declaration: Declaration { of, unit }, is_retyped })
+/// The tables' columns, as `version` declares them. They are retyped if the storage of `stored` says so.
+fn as_stated(version: &AppVersion, stored: &AppVersion) -> Result<Columns> {
+    let (units, retyped) = (time_units(version)?, retyped_columns_in(stored)?);
+    let mut all = BTreeMap::new();
+    for table in &version.schema.tables {
+        for column in &table.columns {
+            let id = (table.id, column.id);
+            let declared = DeclaredType::of(&column.declared_type);
+            let (of, unit) = match (declared, units.of_columns.get(&id).copied()) {
+                (Some(of), own) if of.is_time() => (of, own.or(units.of_app)),
+                // Drizzle declares its times as integers.
+                (_, unit @ Some(_)) if declared != Some(DeclaredType::Text) => {
+                    (DeclaredType::Timestamp, unit)
+                }
+                (Some(of), _) => (of, None),
+                (None, _) => continue,
+            };
+            let declaration = Declaration { unit, ..of.into() };
+            all.insert(id, DeclaredColumn { declaration, is_retyped: retyped.contains(&id) });
+        }
+    }
+    Ok(all)
+}
+
+/// SQLite stores the JSON `12` as a number, so such a column is JSON's text however it was written.
+fn add_json(version: &AppVersion, all: &mut Columns) {
+    for table in &version.schema.tables {
+        for column in &table.columns {
+            if ["JSON", "JSONB"].iter().any(|it| it.eq_ignore_ascii_case(&column.declared_type)) {
+                let json = DeclaredColumn { declaration: Declaration::json(), is_retyped: false };
+                all.entry((table.id, column.id)).or_insert(json);
+            }
+        }
+    }
 }

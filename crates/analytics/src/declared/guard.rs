@@ -63,8 +63,8 @@ pub fn guard_misfits(plan: &LogicalPlan, with_twins: WithTwins) -> Result<Option
     if !plan.exists(has_twins)? {
         return Ok(None);
     }
-    let plan =
-        plan.clone().transform_up(|node| carry(node, with_twins).map(Transformed::yes))?.data;
+    let plan = super::narrowing::with_fitting_keys(plan.clone())?;
+    let plan = plan.transform_up(|node| carry(node, with_twins).map(Transformed::yes))?.data;
     let mut columns = visible(&plan);
     let twins = Vec::from_iter(columns.iter().filter_map(|it| Twin::OfTyped.of(it, plan.schema())));
     if columns.len() == plan.schema().fields().len() {

@@ -1,17 +1,20 @@
 //! Makes a column of its declared type from a scan's batch, and the refusal for each of its misfits.
 
+use super::past::OtherUnit;
 use super::{Declaration, convert};
 use crate::cells::{Cells, text_of};
 use crate::computed::add_missing;
 use crate::tables::{Written, stored};
 use datafusion::arrow::array::*;
-use datafusion::arrow::datatypes::{DataType, Int64Type};
+use datafusion::arrow::compute::kernels::zip::zip;
+use datafusion::arrow::datatypes::{DataType, Int32Type, Int64Type};
 use datafusion::common::Result;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_lake::Scan;
 use tidewater_lake::layout::{Envelope, Shred};
-use tidewater_model::{Error, ValueRef};
+use tidewater_model::updates::Since;
+use tidewater_model::{Error, ValueRef, Version};
 use tidewater_schema::sql::literal;
 
 /// How much of a value a refusal quotes.
@@ -31,6 +34,9 @@ pub struct Reading {
     pub declaration: Declaration,
     pub shreds: Vec<Shred>,
     pub naming: Option<Naming>,
+    /// The rows of these writers are read in their own units.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    other_units: Option<Since<5, Vec<OtherUnit>>>,
 }
 
 /// How a refusal names a column and a row.
@@ -46,6 +52,39 @@ pub struct Naming {
 }
 
 impl Reading {
+    pub fn new(declaration: Declaration, shreds: Vec<Shred>, other_units: &[OtherUnit]) -> Self {
+        let has_others = declaration.revision.is_some() && !other_units.is_empty();
+        let other_units = has_others.then(|| super::revised(other_units.into()));
+        Self { declaration, shreds, naming: None, other_units }
+    }
+
+    /// The twin that has this one's refusals.
+    pub fn with_naming(self, naming: Naming) -> Self {
+        Self { naming: Some(naming), ..self }
+    }
+
+    /// Has the scan read what it takes besides the column.
+    pub fn widen(&self, scan: &mut Scan) {
+        add_missing(&mut scan.envelope, self.other_units.iter().map(|_| Envelope::Writer));
+        self.naming.iter().for_each(|it| it.widen(scan));
+    }
+
+    fn typed(&self, batch: &RecordBatch, values: &[ValueRef<'_>]) -> Result<ArrayRef> {
+        let mut typed = convert(self.declaration, values.iter().copied());
+        for other in self.other_units.iter().flat_map(|it| it.iter()) {
+            let then = Declaration { unit: Some(other.unit), ..self.declaration };
+            let then = convert(then.with_units(self.declaration.unit), values.iter().copied());
+            let writers = stored(batch, Envelope::Writer.name())?.as_primitive::<Int32Type>();
+            let is_theirs = |(row, writer): (usize, &i32)| {
+                let is_mistaken = other.may_be_corrected && then.is_null(row);
+                Some(other.writers.contains(&Version(*writer as u32)) && !is_mistaken)
+            };
+            let theirs: BooleanArray = writers.values().iter().enumerate().map(is_theirs).collect();
+            typed = zip(&theirs, &then, &typed)?;
+        }
+        Ok(typed)
+    }
+
     pub fn data_type(&self) -> DataType {
         match self.naming {
             None => self.declaration.of.data_type(),
@@ -60,8 +99,7 @@ impl Reading {
             return Ok(new_null_array(&DataType::Utf8View, typed.len()));
         }
         let values = written.values();
-        let typed = typed.cloned();
-        let typed = typed.unwrap_or_else(|| convert(self.declaration, values.iter().copied()));
+        let typed = typed.cloned().map_or_else(|| self.typed(batch, &values), Ok)?;
         let Some(naming) = &self.naming else { return Ok(typed) };
         let key = naming.key.iter().map(|(_, shreds)| Written::of(batch, shreds));
         let key = key.collect::<Result<Vec<_>>>()?;
@@ -85,7 +123,7 @@ impl Reading {
 
 impl Naming {
     /// Has the scan read what it takes to name a row.
-    pub fn widen(&self, scan: &mut Scan) {
+    fn widen(&self, scan: &mut Scan) {
         add_missing(&mut scan.envelope, self.envelope.iter().copied());
         add_missing(&mut scan.shreds, self.key.iter().flat_map(|it| &it.1).copied());
     }
@@ -109,16 +147,18 @@ impl Naming {
 impl Declaration {
     /// Quotes a value that doesn't fit, and says what can be done about it.
     pub fn misfit(self, value: ValueRef<'_>, column: &str) -> String {
-        let lacks_unit = self.of.is_time()
-            && self.unit.is_none()
-            && matches!(value, ValueRef::Integer(_) | ValueRef::Real(_));
-        let remedy = match lacks_unit {
-            true => {
+        let is_count =
+            self.of.is_time() && matches!(value, ValueRef::Integer(_) | ValueRef::Real(_));
+        let remedy = match self.unit {
+            None if is_count => {
                 "whose unit is not known. Publish a migration with PRAGMA time_unit = \
                  'milliseconds', or 'seconds'. If a view has a UNION of tables whose times have \
                  several units, query those tables instead"
             }
-            false => "which doesn't fit that type. Mend the row",
+            Some(_) if is_count && self.doubted_units().next().is_some() => {
+                "which seems to be in another unit than it should have. Mend the row"
+            }
+            _ => "which doesn't fit that type. Mend the row",
         };
         format!(
             "{}, {remedy}. {WAY_TO_READ}({column}), or leave such rows out with WHERE fits({column})",

@@ -4,6 +4,7 @@ use crate::dialect::{FREE_NUMERIC, MAX_SCALE};
 use datafusion::arrow::datatypes::{self, DataType, Field};
 use serde::{Deserialize, Serialize};
 use tidewater_model::StorageClass;
+use tidewater_model::updates::Since;
 use tidewater_schema::TimeUnit;
 use tidewater_schema::sql::affinity::Affinity;
 
@@ -34,11 +35,67 @@ pub struct Declaration {
     pub of: DeclaredType,
     /// What a number counts in a column of times. Without it, no number fits one.
     pub unit: Option<TimeUnit>,
+    /// It is there under [`super::Rules::Revised`], by which more values fit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<Since<5, Revision>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Revision {
+    /// Whether its text is JSON, which SQLite may also hold in a binary form.
+    is_json: bool,
+    /// A bit for each unit that some of its numbers may be in by mistake.
+    doubts: u8,
 }
 
 impl From<DeclaredType> for Declaration {
     fn from(of: DeclaredType) -> Self {
-        Self { of, unit: None }
+        Self { of, unit: None, revision: None }
+    }
+}
+
+impl Declaration {
+    pub fn json() -> Self {
+        Self::from(DeclaredType::Text).with(Revision { is_json: true, doubts: 0 })
+    }
+
+    pub fn revised(self) -> Self {
+        self.with(Revision::default())
+    }
+
+    /// For a column whose numbers may be in these units too.
+    pub fn with_units(self, units: impl IntoIterator<Item = TimeUnit>) -> Self {
+        let doubts = units.into_iter().fold(0, |all, it| all | 1 << it as u8);
+        self.with(Revision { is_json: false, doubts })
+    }
+
+    /// For a column whose numbers may be in any unit.
+    pub fn in_doubt(self) -> Self {
+        self.with_units(TimeUnit::ALL)
+    }
+
+    /// For a column that also has the values of `other`.
+    pub fn also_as(self, other: Self) -> Self {
+        let both = other.revision.map_or(self, |it| self.with(*it));
+        if other.unit == self.unit { both } else { both.in_doubt() }
+    }
+
+    fn with(self, more: Revision) -> Self {
+        let Revision { is_json, doubts } = self.revision.map(Since::into_inner).unwrap_or_default();
+        let both = Revision { is_json: is_json || more.is_json, doubts: doubts | more.doubts };
+        Self { revision: Some(super::revised(both)), ..self }
+    }
+
+    pub fn is_json(self) -> bool {
+        self.revision.is_some_and(|it| it.is_json)
+    }
+
+    /// The units other than its own that a number may be in.
+    pub fn doubted_units(self) -> impl Iterator<Item = TimeUnit> {
+        let doubts = self.revision.map_or(0, |it| it.doubts);
+        let is_doubted =
+            move |it: &TimeUnit| doubts & 1 << *it as u8 != 0 && Some(*it) != self.unit;
+        TimeUnit::ALL.into_iter().filter(is_doubted)
     }
 }
 
@@ -78,6 +135,31 @@ impl DeclaredType {
             (precision.trim().parse().ok()?, scale.trim().parse().ok()?);
         ((1..=MAX_PRECISION).contains(&precision) && scale <= precision.min(MAX_SCALE as u8))
             .then_some(Self::Numeric { precision, scale })
+    }
+
+    /// The narrowest type that has room for the values of both, if they are of one kind.
+    pub fn wider(self, other: Self) -> Option<Self> {
+        use DeclaredType::*;
+        let digits = |of: Self| match of {
+            Boolean => Some((1, 0)),
+            Bigint => Some((19, 0)),
+            Numeric { precision, scale } => Some((precision - scale, scale)),
+            _ => None,
+        };
+        Some(match (self, other) {
+            _ if self == other => self,
+            (Date, it) | (it, Date) if it.is_time() => it,
+            _ if self.is_time() && other.is_time() => Timestamptz,
+            _ if !self.is_number() || !other.is_number() => return None,
+            (Double, _) | (_, Double) => Double,
+            (Boolean, Bigint) | (Bigint, Boolean) => Bigint,
+            _ => match digits(self).zip(digits(other)).map(|(a, b)| (a.0.max(b.0), a.1.max(b.1))) {
+                Some((whole, scale)) if whole + scale <= MAX_PRECISION => {
+                    Numeric { precision: whole + scale, scale }
+                }
+                _ => FreeNumeric,
+            },
+        })
     }
 
     /// How a query holds it.

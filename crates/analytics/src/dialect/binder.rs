@@ -6,6 +6,7 @@
 use super::overloads::{self, Body};
 use super::types::{Role, Type};
 use super::{Uses, advice, casts, sets, syntax, tags, totals};
+use crate::declared::Rules;
 use crate::mixed::Spelling;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -63,8 +64,8 @@ pub struct Binder {
     pub carried_roles: &'static [Role],
     /// Whether calls get [`tags`].
     pub tags_parts: bool,
-    /// Whether columns have their declared types at the query's snapshot.
-    pub has_declared_types: bool,
+    /// Those of the query's snapshot.
+    pub rules: Rules,
 }
 
 impl Binder {
@@ -227,6 +228,8 @@ impl Call<'_> {
             return self.to(name, exprs(numbers.collect::<Result<_>>()?)).map_err(|_| refusal);
         };
         self.binder.uses.note(&overload.signature);
+        let takes_times = |place| overload.parameters().nth(place) == Some(Type::Timestamp);
+        let arguments = self.with_offsets(arguments, takes_times)?;
         let arguments = arguments.into_iter().zip(overload.parameters());
         let arguments = arguments.map(|(value, wanted)| self.passed_as(value, wanted));
         let arguments = arguments.collect::<Result<Vec<_>>>()?;

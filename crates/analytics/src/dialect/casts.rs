@@ -111,7 +111,8 @@ fn written(call: &Call, mut values: Vec<Value>) -> Result<Expr> {
         (None, None) => internal_err!("a cast has no type"),
     };
     let spelled = |written: Expr| call.value(call.to("::text", [written])?);
-    let is_own_column = call.binder.has_declared_types && value.expr.try_as_col().is_some();
+    let is_own_column =
+        call.binder.rules != declared::Rules::Values && value.expr.try_as_col().is_some();
     match value.of {
         Type::Mixed if value.retyped().is_some() => {
             match mode == Mode::Tried || to == Some(Type::Text) {

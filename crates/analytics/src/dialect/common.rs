@@ -86,6 +86,7 @@ pub fn type_for(what: &str, values: &[Value]) -> Result<Option<DataType>> {
 impl Call<'_> {
     pub fn alike(&self, values: Vec<Value>) -> Result<Vec<Value>> {
         let Some(to) = type_for(self.name, &values)? else { return Ok(values) };
+        let values = self.with_offsets(values, |_| Type::of(&to) == Type::Timestamp)?;
         values.into_iter().map(|value| self.fitted(value, &to)).collect()
     }
 
@@ -142,17 +143,7 @@ impl Call<'_> {
     pub fn comparable(&self, mut values: Vec<Value>) -> Result<Vec<Value>> {
         values = values.into_iter().map(|it| self.as_time_if_retyped(it)).collect::<Result<_>>()?;
         self.mark_untyped(&mut values)?;
-        // A column's timestamps are in UTC, so an offset in the text beside them counts.
-        if self.binder.has_declared_types
-            && values.iter().any(|it| it.of == Type::Timestamp && it.expr.any_column_refs())
-        {
-            for value in
-                values.iter_mut().filter(|it| it.of == Type::Unknown && it.text().is_some())
-            {
-                let instant = self.passed_as(value.clone(), Type::Timestamptz)?;
-                *value = self.passed_as(instant, Type::Timestamp)?;
-            }
-        }
+        values = self.compared_with_offsets(values)?;
         if values.iter().any(|it| it.of.is_number())
             && values.iter().all(|it| it.of.is_number() || it.of == Type::Unknown)
         {

@@ -15,6 +15,7 @@ mod casts;
 mod common;
 mod functions;
 mod kernel;
+mod offsets;
 mod overloads;
 mod recursion;
 mod retyped;
@@ -38,7 +39,7 @@ pub use shared::plan_statement;
 pub(crate) use syntax::supports;
 pub use syntax::{
     Grammar, Meter, column_or_item, derived, each_own_expr, first_items, is_isnull, label_at,
-    label_shown, lower, selects, table_alias, unbracket, unbracket_sorted,
+    label_shown, lower, selects, table_alias, unbracket, unbracket_sorted, with_bracketed_keys,
 };
 pub use tags::{is_clash, without_tags};
 pub use time::clock_text;

@@ -1,5 +1,5 @@
-//! A retyped column gives its values as they were written. Where an operation can't take them so,
-//! they are converted to the column's declared type.
+//! Under the [first rules](crate::declared::Rules::First), a retyped column gives its values as they were
+//! written. Where an operation can't take them so, they are converted to the column's declared type.
 
 use super::binder::{Call, Value};
 use super::overloads;

@@ -88,6 +88,8 @@ fn alike(
         let has = |test: fn(Type) -> bool| pair.iter().any(|it| test(it.of));
         let stay = are_flags || (!is_union && has(|it| it == Type::Text) && has(Type::is_number));
         let are_vacant = Value::are_vacant(&pair);
+        let is_timestamp = to.as_ref().is_some_and(|it| Type::of(it) == Type::Timestamp);
+        let pair = calls[0].with_offsets(pair.into(), |_| is_timestamp)?;
         for (side, mut value) in pair.into_iter().enumerate() {
             if let Some(to) = to.as_ref().filter(|_| !stay) {
                 // A cast that is written ends a role, which the other side's integers would get.

@@ -112,6 +112,10 @@ impl Type {
         matches!(self, Self::Json | Self::Jsonb)
     }
 
+    pub fn is_time(self) -> bool {
+        matches!(self, Self::Date | Self::Timestamp | Self::Timestamptz)
+    }
+
     pub fn is_number(self) -> bool {
         matches!(self, Self::Bigint | Self::Numeric | Self::Double)
     }

@@ -29,9 +29,11 @@ pub async fn read(
     if file.contains('/') || !is_public(&file) {
         return Err(Code::NotFound.error("the table has no such file"));
     }
-    let (folder, file) = match super::shown::named_by(&publication, &file) {
-        Some(table) => {
-            (catalog.published_at(&grant, &app, table).await?.folder.clone(), MANIFEST_LIST.into())
+    let (folder, file) = match super::shown::EarlierList::named_by(&publication, &file) {
+        Some(list) => {
+            let then = catalog.published_at(&grant, &app, (list.snapshot, list.table)).await?;
+            list.check_fields(&then)?;
+            (then.folder.clone(), MANIFEST_LIST.into())
         }
         None => (Folder(format!("{app}/{publication}")), file),
     };
@@ -61,8 +63,9 @@ pub async fn read(
             let mut rest = None;
             if let Some(appendix) = appendix.filter(|_| range.end > file.bytes) {
                 let [start, end] = [range.start, range.end].map(|it| it.saturating_sub(file.bytes));
-                let all = catalog.appendix_bytes(shard, file, appendix, &index).await?;
-                rest = Some(Ok(all.slice(start as usize..end as usize)));
+                let part = start as usize..end as usize;
+                rest =
+                    Some(Ok(catalog.appendix_bytes(shard, file, appendix, &index, part).await?));
             }
             (size, range, Body::from_stream(bytes.chain(stream::iter(rest))))
         }

@@ -51,7 +51,7 @@ struct Catalog {
     /// By their snapshots, and those up to which they heed erasures.
     published: Cache<(AppId, TableId, [SnapshotId; 2]), Arc<Published>>,
     editions: editions::Editions,
-    appendices: Cache<Vec<u8>, appendices::Made>,
+    appendices: appendices::Appendices,
 }
 
 impl Catalog {
@@ -110,7 +110,7 @@ pub fn routes(engine: Engine, has_tls: bool) -> axum::Router {
         scheme: if has_tls { "https" } else { "http" },
         published: published.build(),
         editions: editions::cache(),
-        appendices: appendices::cache(),
+        appendices: <_>::default(),
     };
     catalog.engine.reader().lake.purge_copies_in(publish::ROOT, sweep::has_rows_from_before);
     tokio::spawn(sweep::sweep(catalog.store().clone()));

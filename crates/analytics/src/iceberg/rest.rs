@@ -92,7 +92,11 @@ pub async fn namespace(
     Path(InApp { app }): Path<InApp>,
 ) -> Reply {
     let snapshot = catalog.app(&grant, &app).await?.view.cut.snapshot.to_string();
-    Ok(Json(json!({"namespace": [app], "properties": {"tidewater.snapshot": snapshot}})))
+    let mut properties = json!({"tidewater.snapshot": snapshot});
+    if !app.contains(AT) {
+        catalog.name_stale_regions(&mut properties);
+    }
+    Ok(Json(json!({"namespace": [app], "properties": properties})))
 }
 
 pub async fn namespace_exists(
@@ -134,7 +138,8 @@ pub async fn table(
     let is_duckdb = agent.to_ascii_lowercase().contains("duckdb");
     let name = &table.name;
     let load;
-    let (app, table, published, earlier) = if app.contains(AT) {
+    let names_snapshot = app.contains(AT);
+    let (app, table, published, earlier) = if names_snapshot {
         let published = catalog.published(&newest, table).await;
         let unfit = Code::BadRequest.error(format!(
             "the files of {app} are no longer fit for Iceberg: name a newer snapshot, or read this \
@@ -153,10 +158,13 @@ pub async fn table(
         (&load.app, table, published, &load.earlier[..])
     };
     let lake = &catalog.engine.reader().lake;
-    let metadata = match is_duckdb {
+    let mut metadata = match is_duckdb {
         true => super::shown::metadata(lake, (app, table), name, &published, earlier).await?,
         false => published.metadata.clone(),
     };
+    if !names_snapshot {
+        catalog.name_stale_regions(&mut metadata["properties"]);
+    }
     Ok(Json(json!({
         "metadata-location": published.metadata_url,
         "metadata": metadata,
@@ -184,6 +192,14 @@ fn table_named<'a>(app: &'a AppAt, name: &str) -> Reply<&'a Table> {
 }
 
 impl Catalog {
+    /// Adds the regions whose latest writes the newest snapshot may lack, if there are any.
+    fn name_stale_regions(&self, properties: &mut Value) {
+        let stale = self.engine.reader().lake.stale_regions();
+        if !stale.is_empty() {
+            properties["tidewater.stale-regions"] = stale.join(", ").into();
+        }
+    }
+
     async fn app(&self, grant: &Grant, namespace: &str) -> Reply<AppAt> {
         let (name, at) =
             namespace.split_once(AT).map_or((namespace, None), |it| (it.0, Some(it.1)));

@@ -28,7 +28,8 @@ impl Shape {
         // Readers take values from files, and a virtual column is in none.
         let mut table = table.clone();
         table.columns.retain(|column| column.generated != Some(Generated::Virtual));
-        let with_typed = |column: Column| {
+        let with_typed = |mut column: Column| {
+            column.show_bare();
             let typed = column.declared.map(|it| Typed::new(it, column.source.shreds()));
             let is_stored =
                 |it: &Typed| it.own_shred().map(Source::Typed).as_ref() == Some(&column.source);
@@ -48,7 +49,8 @@ impl Shape {
         self.0.iter().filter_map(|it| it.1.clone()).collect()
     }
 
-    /// `with_strays` are the columns beside typed ones in which a live row has a value.
+    /// `with_strays` has the column and the class of each live value that doesn't fit. Such a column is
+    /// NULL there, so it loses its name, and a reader that asks for it gets an error instead of a wrong sum.
     pub fn fields(&self, with_strays: &BTreeSet<Shred>) -> Vec<Field> {
         let mut taken: HashSet<_> =
             self.0.iter().map(|it| it.0.name.to_ascii_lowercase()).collect();
@@ -61,7 +63,7 @@ impl Shape {
         let mut fields = Vec::new();
         let mut add = |id, name, iceberg_type| fields.push(Field { id, name, iceberg_type });
         for (Column { name, source, .. }, typed) in &self.0 {
-            let mut of_class = |it: &Shred| free(format!("{name}_{}", it.class.name()));
+            let of_class = |it: &Shred| format!("{name}_{}", it.class.name());
             let type_of = |it: &Shred| declared_type(DeclaredType::holding(it.class));
             match (source, source.shreds(), typed) {
                 (Source::Envelope(it), ..) => {
@@ -69,15 +71,17 @@ impl Shape {
                 }
                 (_, [only], None) => add(only.field_id(), name.clone(), type_of(only)),
                 (_, shreds, _) if is_shown_as_stored(typed) => {
-                    shreds.iter().for_each(|it| add(it.field_id(), of_class(it), type_of(it)))
+                    shreds.iter().for_each(|it| add(it.field_id(), free(of_class(it)), type_of(it)))
                 }
                 _ => {}
             }
             let Some(typed) = typed else { continue };
-            add(typed.id(), name.clone(), declared_type(typed.declaration.of));
+            let has_strays = with_strays.iter().any(|it| it.column == typed.column);
+            let own = if has_strays { free(format!("{name}_fitting")) } else { name.clone() };
+            add(typed.id(), own, declared_type(typed.declaration.of));
             for beside in typed.besides() {
                 if typed.has_held_strays_in(beside) || with_strays.contains(&beside) {
-                    add(beside_id(beside), of_class(&beside), type_of(&beside));
+                    add(beside_id(beside), free(of_class(&beside)), type_of(&beside));
                 }
             }
         }

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use std::ops::Range;
 use tidewater_lake::Lake;
 use tidewater_model::schema::Table;
-use tidewater_model::{Result, SnapshotId, TableId, Timestamp, Version};
+use tidewater_model::{Code, Result, SnapshotId, TableId, Timestamp, Version};
 
 /// A transaction that began before so many moves gets an error.
 const MOST_SHOWN: usize = 16;
@@ -44,12 +44,33 @@ fn start_of(earlier: &[Shown], app: &AppAt) -> Timestamp {
     earlier.last().map_or(app.view.time, |it| it.times.end.max(app.view.time))
 }
 
-/// The snapshot and the table whose manifest list a path stands for, if it is one of [`metadata`].
-pub fn named_by(publication: &str, file: &str) -> Option<(SnapshotId, TableId)> {
-    Some((
-        SnapshotId(publication.parse().ok()?),
-        TableId(file.strip_suffix(".avro")?.parse().ok()?),
-    ))
+/// The manifest list of an earlier snapshot, as [`metadata`] names it.
+pub struct EarlierList {
+    pub snapshot: SnapshotId,
+    pub table: TableId,
+    /// That of the schema by which the client will read it. A node of 0.5.0 names none.
+    schema: Option<u64>,
+}
+
+impl EarlierList {
+    pub fn named_by(publication: &str, file: &str) -> Option<Self> {
+        let mut numbers = file.strip_suffix(".avro")?.splitn(2, '-');
+        Some(Self {
+            snapshot: SnapshotId(publication.parse().ok()?),
+            table: TableId(numbers.next()?.parse().ok()?),
+            schema: numbers.next().map(str::parse).transpose().ok()?,
+        })
+    }
+
+    /// Under other fields, the files would seem to have NULL for a column, or for the values that don't fit it.
+    pub fn check_fields(&self, then: &Published) -> Result<()> {
+        match self.schema.is_none_or(|it| then.metadata["current-schema-id"] == it) {
+            true => Ok(()),
+            false => Err(Code::NotFound.error(
+                "the table's columns have changed since this transaction began: begin a new one",
+            )),
+        }
+    }
 }
 
 /// Other readers don't get this: they refuse an earlier time by themselves, and some open every snapshot.
@@ -83,7 +104,8 @@ pub async fn metadata(
         let then = lake.version(app.app.version.app, *version).await?;
         let namesake = then.schema.table_named(asked_name);
         if namesake.is_some_and(|it| it.id == table.id && it.columns == table.columns) {
-            let list = Folder(format!("{}/{id}", app.name())).url(&format!("{}.avro", table.id));
+            let file = format!("{}-{schema}.avro", table.id);
+            let list = Folder(format!("{}/{id}", app.name())).url(&file);
             all.extend(gap(std::mem::replace(&mut reached, times.end), times.start));
             all.push(snapshot(id.0, id.0, times.start, list));
         }

@@ -28,7 +28,7 @@ pub struct Typed {
     pub is_retyped: bool,
 }
 
-/// For each column beside a typed one, the rows of a file that have a value in it.
+/// The rows of a file whose values don't fit, by their columns and classes.
 pub type Strays = BTreeMap<Shred, Vec<u32>>;
 
 impl Typed {
@@ -80,6 +80,7 @@ impl Typed {
     /// Whether the column has ever held this class, though values of it don't belong in its type.
     pub fn has_held_strays_in(&self, beside: Shred) -> bool {
         let belongs = match (self.declaration.of, beside.class) {
+            _ if self.declaration.is_json() => true,
             (_, StorageClass::Blob) => false,
             (of, StorageClass::Text) => of.is_time(),
             (DeclaredType::Boolean | DeclaredType::Bigint, StorageClass::Real) => false,
@@ -106,29 +107,30 @@ impl Typed {
         [typed].into_iter().chain(self.besides().into_iter().map(beside))
     }
 
-    /// The typed column, and those beside it.
-    fn arrays(&self, stored: &RecordBatch) -> (ArrayRef, Vec<(Shred, ArrayRef)>) {
+    /// The typed column, and those beside it. `note` is given each stray's place.
+    fn arrays(&self, stored: &RecordBatch, mut note: impl FnMut(Shred, usize)) -> Vec<ArrayRef> {
         let written = Written::of(stored, &self.shreds).expect("the batch has the inputs");
         let values = written.values();
         let mut typed = convert(self.declaration, values.iter().copied());
         if let Some(numerics) = typed.as_primitive_opt::<Decimal128Type>() {
             typed = Arc::new(numerics.clone().with_data_type(self.data_type()));
         }
-        let beside = |shred: Shred| {
-            let stray = |(row, value): (usize, &_)| {
-                let stray = Some(with_exact_bytes(*value)).filter(|_| typed.is_null(row));
-                stray.filter(|it| it.class() == Some(shred.class)).unwrap_or(ValueRef::Null)
-            };
-            (
-                shred,
-                convert(
-                    DeclaredType::holding(shred.class).into(),
-                    values.iter().enumerate().map(stray),
-                ),
-            )
+        let stray = |(row, value): (usize, &_)| match typed.is_null(row) {
+            true => with_exact_bytes(*value),
+            false => ValueRef::Null,
         };
-        let besides = self.besides().into_iter().map(beside).collect();
-        (typed, besides)
+        let strays = Vec::from_iter(values.iter().enumerate().map(stray));
+        for (row, class) in
+            strays.iter().enumerate().filter_map(|(row, it)| Some((row, it.class()?)))
+        {
+            note(Shred { column: self.column, class }, row);
+        }
+        let beside = |Shred { class, .. }| {
+            let own = |it: &ValueRef<'_>| it.class() == Some(class);
+            let values = strays.iter().map(|it| if own(it) { *it } else { ValueRef::Null });
+            convert(DeclaredType::holding(class).into(), values)
+        };
+        [typed.clone()].into_iter().chain(self.besides().into_iter().map(beside)).collect()
     }
 }
 
@@ -178,14 +180,9 @@ impl Derived for Deriving {
         let (rows_before, strays) = &mut *self.found.lock();
         let mut all = Vec::new();
         for column in &self.columns {
-            let (typed, besides) = column.arrays(stored);
-            all.push(typed);
-            for (shred, beside) in besides {
-                for row in (0..beside.len()).filter(|row| beside.is_valid(*row)) {
-                    strays.entry(shred).or_default().push(*rows_before + row as u32);
-                }
-                all.push(beside);
-            }
+            all.extend(column.arrays(stored, |shred, row| {
+                strays.entry(shred).or_default().push(*rows_before + row as u32)
+            }));
         }
         *rows_before += stored.num_rows() as u32;
         all

@@ -3,7 +3,7 @@
 
 use super::functions::Function;
 use super::{Collation, Conversion, Spelling, is_mixed};
-use crate::declared::DeclaredType;
+use crate::declared::{DeclaredColumn, DeclaredType};
 use crate::dialect::{self, written_cast};
 use crate::rewrite::columns_of;
 use datafusion::arrow::datatypes::DataType;
@@ -38,6 +38,8 @@ pub struct Declared {
     pub is_word: bool,
     /// The type of a column that is declared for times, but that gives them as they were written.
     pub time: Option<DeclaredType>,
+    /// The type that its values should have, if they come as they were written.
+    pub lacks: Option<DeclaredColumn>,
 }
 
 /// All that one node of a plan can refer to.
@@ -56,6 +58,8 @@ pub struct Scope<'a> {
     pub compares_undetermined: Rc<Cell<bool>>,
     /// Set once a [`Declared::time`] is compared as text.
     pub compares_time_as_text: Rc<Cell<bool>>,
+    /// Set once an operation needs a type that a column [lacks](Declared::lacks).
+    pub needs_type: Rc<Cell<Option<DeclaredType>>>,
 }
 
 impl Scope<'_> {
@@ -82,6 +86,7 @@ impl Scope<'_> {
                     is_blurred: false,
                     is_undetermined: false,
                     time: None,
+                    lacks: None,
                     ..self.of(operand)
                 },
                 _ => Declared {
@@ -136,6 +141,7 @@ impl Scope<'_> {
                 || unconverted.is_some_and(|by| !is_safe(&by)),
             is_undetermined: all.iter().any(|it| it.is_undetermined),
             time: all.iter().find_map(|it| it.time),
+            lacks: all.iter().find_map(|it| it.lacks),
             ..Declared::default()
         }
     }
@@ -224,6 +230,7 @@ fn united(arms: &[(&DataType, Declared)]) -> Declared {
         is_word: arms.iter().all(|arm| arm.1.is_word),
         gives: None,
         time: arms.iter().find_map(|arm| arm.1.time),
+        lacks: arms.iter().find_map(|arm| arm.1.lacks),
     }
 }
 

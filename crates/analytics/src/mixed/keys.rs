@@ -89,10 +89,13 @@ fn rewrite_plan(
     if scope.compares_time_as_text.get() {
         return plan_err!(
             "this would compare a DATE, DATETIME or TIMESTAMP column as text, and so could miss \
-             rows. It has no declared type here, because it was retyped, or because the snapshot is \
-             from before the update to 0.5.0 was finalized. Cast it, as in c::timestamptz, or write \
+             rows. It has no declared type here, because the snapshot is from before the update to \
+             0.5.0 was finalized, or to 0.5.1 if it was retyped. Cast it, as in c::timestamptz, or write \
              c::text to compare the text"
         );
+    }
+    if let Some(lacked) = scope.needs_type.get() {
+        return super::lacking::refuse(lacked);
     }
     if scope.compares_undetermined.get() {
         return plan_err!(
@@ -109,6 +112,7 @@ impl Node<'_> {
     fn expr(&self, mut expr: Expr) -> Result<Transformed<Expr>> {
         use Operator::*;
         let operands = self.0;
+        operands.note_computed(&expr);
         match &mut expr {
             Expr::BinaryExpr(BinaryExpr {
                 left,

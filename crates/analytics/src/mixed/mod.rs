@@ -9,6 +9,7 @@ mod declared;
 mod encoding;
 mod functions;
 mod keys;
+mod lacking;
 mod operands;
 mod untyped;
 mod widened;
@@ -22,7 +23,7 @@ pub use functions::{
 };
 pub use keys::compare_by_keys;
 pub use untyped::{Spelling, UNDETERMINED, take_spellings, without_spellings};
-pub use widened::{recover_classes, twin_name};
+pub use widened::{is_twin, recover_classes, twin_name};
 
 /// Added to the error of a query that misuses a mixed column.
 pub const ADVICE: &str = "holds values of several types. Pick one with as_integer(c), as_real(c), \

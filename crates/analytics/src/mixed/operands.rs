@@ -35,6 +35,7 @@ pub struct Operands<'a> {
 impl Operands<'_> {
     pub fn compare(self, operands: Vec<&mut Expr>, by: By) {
         let values: Vec<_> = operands.iter().map(|operand| unkeyed(operand)).collect();
+        self.note_compared(&values);
         if !matches!(by, By::Neither) {
             self.note_times(&values);
         }
@@ -120,6 +121,7 @@ impl Operands<'_> {
 
     /// What stands for the expression in sorting and grouping, if its own bytes won't do.
     pub fn sort_key(self, expr: &Expr) -> Option<Expr> {
+        self.note_sorted(expr);
         let converts = self.is_unconverted(expr) || has_key(&self.type_of(expr));
         let key = self.scope.of(expr).collation.map(Function::Folded);
         let key = key.or(converts.then_some(Function::ComparisonKey));

@@ -31,6 +31,10 @@ pub fn twin_name(column: &str) -> String {
     format!("{column}{TWIN_SUFFIX}")
 }
 
+pub fn is_twin(column: &str) -> bool {
+    column.ends_with(TWIN_SUFFIX)
+}
+
 /// `tokens` is the size of the query's text, which limits that of the plan.
 pub fn recover_classes(
     plan: LogicalPlan,
@@ -252,7 +256,7 @@ fn twins_of(exprs: &[Expr], schema: &DFSchema, wrap: impl Fn(Expr) -> Expr) -> V
 
 fn visible(plan: &LogicalPlan) -> Vec<Expr> {
     let columns = plan.schema().columns().into_iter();
-    columns.filter(|column| !column.name.ends_with(TWIN_SUFFIX)).map(Expr::Column).collect()
+    columns.filter(|column| !is_twin(&column.name)).map(Expr::Column).collect()
 }
 
 fn without_twins(plan: LogicalPlan) -> Result<LogicalPlan> {

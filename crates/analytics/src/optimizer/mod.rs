@@ -45,7 +45,8 @@ pub use tallying::Tallying;
 pub use uniqueness::HiddenKey;
 pub use window_keys::with_plain_window_keys;
 
-use datafusion::optimizer::{Optimizer, OptimizerRule};
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::optimizer::{Optimizer, OptimizerConfig, OptimizerRule};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::aggregate_statistics::AggregateStatistics;
 use datafusion::physical_optimizer::filter_pushdown::FilterPushdown;
@@ -102,6 +103,17 @@ pub fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         rules.push(guarded.iter().find(|ours| ours.name() == rule.name()).cloned().unwrap_or(rule));
     }
     rules.into_iter().map(|rule| Arc::new(interrupt::Asking(rule)) as _).collect()
+}
+
+/// Moves the conditions of an optimized plan towards its scans, once more.
+pub fn push_down(
+    plan: LogicalPlan,
+    config: &dyn OptimizerConfig,
+) -> datafusion::common::Result<LogicalPlan> {
+    let rule = interrupt::Asking(
+        Arc::new(filters::Filters::new()) as Arc<dyn OptimizerRule + Send + Sync>
+    );
+    Optimizer::with_rules(vec![Arc::new(rule)]).optimize(plan, config, |_, _| {})
 }
 
 /// Ours come after DataFusion has picked each join's smaller side, and before it adds shuffles and

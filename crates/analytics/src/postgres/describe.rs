@@ -127,8 +127,8 @@ impl Connection {
         whole
     }
 
-    /// A numeric parameter may be whole or not. A result that is an integer only if it is whole is
-    /// described as a numeric, since a double doesn't hold every integer.
+    /// A numeric parameter may be whole or not. A result that is exact if it is whole is described as a
+    /// numeric, since a double would round it.
     pub async fn widen_results(
         &self,
         statement: &ClientStatement,
@@ -147,7 +147,7 @@ impl Connection {
             return Ok(());
         };
         for (told, whole) in told.iter_mut().zip(whole.columns()?) {
-            if told.1 == Type::FLOAT8 && whole.1 == Type::INT8 {
+            if told.1 == Type::FLOAT8 && [Type::INT8, Type::NUMERIC].contains(&whole.1) {
                 told.1 = Type::NUMERIC;
             }
         }

@@ -140,6 +140,7 @@ fn failure(error: Error) -> PgWireError {
         Code::PastRetention | Code::Erased => ("72000", true),
         code if code.is_transient() => ("40001", true),
         _ if error.message.starts_with(crate::mixed::UNDETERMINED) => ("42P18", false),
+        _ if error.message.contains(crate::subqueries::SEVERAL_ROWS) => ("21000", false),
         _ => ("42000", false),
     };
     let message = if own { format!("{}: {error}", error.code.name()) } else { error.message };

@@ -39,7 +39,7 @@ pub fn place_of(expr: &Expr) -> Option<usize> {
 
 /// The place and the type of a parameter that is cast to an integer or an array.
 fn cast_of(expr: &Expr) -> Option<(usize, Type)> {
-    use ast::DataType::*;
+    use ast::{DataType::*, ExactNumberInfo, TimezoneInfo};
     let Expr::Cast {
         expr, data_type, kind: ast::CastKind::Cast | ast::CastKind::DoubleColon, ..
     } = expr
@@ -54,6 +54,12 @@ fn cast_of(expr: &Expr) -> Option<(usize, Type)> {
             Real | Float4 | Float8 | DoublePrecision => Type::FLOAT8_ARRAY,
             Text | Varchar(None) | CharacterVarying(None) => Type::TEXT_ARRAY,
             Bool | Boolean => Type::BOOL_ARRAY,
+            Date => Type::DATE_ARRAY,
+            Timestamp(None, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
+                Type::TIMESTAMP_ARRAY
+            }
+            Timestamp(None, _) => Type::TIMESTAMPTZ_ARRAY,
+            Numeric(ExactNumberInfo::None) | Decimal(ExactNumberInfo::None) => Type::NUMERIC_ARRAY,
             Custom(name, _) if name.to_string().ends_with("oid") => Type::OID_ARRAY,
             other => is_integer(other).then_some(Type::INT8_ARRAY)?,
         },
@@ -200,7 +206,7 @@ impl Placeholders {
         let ControlFlow::Continue(()) = walk::visit_mut(statement, &mut SelectedAlone);
         let _: ControlFlow<()> = walk::visit_expressions_mut(statement, |expr| {
             if let Some((place, of)) = cast_of(expr)
-                && item_type(&of).is_some()
+                && (item_type(&of).is_some() || of == Type::NUMERIC_ARRAY)
                 && self.written_type(place) == Some(of)
             {
                 *expr = as_operand(place);

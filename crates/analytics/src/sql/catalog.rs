@@ -1,8 +1,8 @@
 //! An app at one moment, and its tables as DataFusion's schemas.
 
 use super::statement::Words;
-use crate::computed::{AppView, describe_views, virtual_columns};
-use crate::declared::{self, Declarations};
+use crate::computed::{AppView, virtual_columns};
+use crate::declared::{Declarations, Rules};
 use crate::tables::{
     Column, Erased, Kind, LakeTable, Reader, Source, Typing, columns_of, deleted_databases,
     every_shred,
@@ -13,7 +13,6 @@ use std::sync::Arc;
 use tidewater_lake::{App, View};
 use tidewater_model::schema::{self, Table};
 use tidewater_model::{Code, Moment, Result, check_name};
-use tidewater_schema::published_under;
 
 pub const LIVE_SCHEMA: &str = "public";
 pub const HISTORY_SCHEMA: &str = "history";
@@ -62,26 +61,11 @@ impl AppAt {
                 view.time
             ))
         })?;
-        Self::of(reader, view, app, reader.lake.has_declared_types(view.cut.snapshot).await?)
-    }
-
-    fn of(reader: &Reader, view: View, app: App, is_finalized: bool) -> Result<Self> {
-        let version = &app.version;
-        let describe = || describe_views(&version.schema).into();
-        let views =
-            reader.views.get_with((version.app, version.version, version.published_at), describe);
-        let erased = Erased { to: reader.lake.erased_to(), are_left_out: false };
-        let published = [Some(version), app.staged.as_ref()].map(|it| it.map(|it| it.published_at));
-        let key = (is_finalized, version.app, version.version, published);
-        let declarations = reader.declarations.try_get_with(key, || {
-            // A new cluster may publish its first apps a moment before its lake is finalized.
-            let is_new = || published_under(version).is_ok_and(|it| it >= declared::FIRST_VERSION);
-            match is_finalized || is_new() {
-                true => Declarations::of(&app, &views).map(Arc::new),
-                false => Ok(Arc::default()),
-            }
-        });
-        let (declarations, typing) = (declarations.map_err(Arc::unwrap_or_clone)?, Typing::Held);
+        let rules = Rules::at(&reader.lake, view.cut.snapshot, &app.version).await?;
+        let (views, declarations) =
+            (reader.views_of(&app), reader.declarations_of(&app, rules).await?);
+        let (erased, typing) =
+            (Erased { to: reader.lake.erased_to(), are_left_out: false }, Typing::Held);
         Ok(Self {
             reader: reader.clone(),
             view,
@@ -120,7 +104,7 @@ impl AppAt {
         LakeTable::new(
             self.reader.clone(),
             (self.view, self.erased),
-            self.app.clone(),
+            (self.app.clone(), self.declarations.clone()),
             table,
             kind,
             columns,
@@ -130,6 +114,7 @@ impl AppAt {
     /// The columns of `SELECT *`.
     pub fn columns(&self, table: &Table, kind: Kind) -> SchemaRef {
         let mut columns = columns_of(self, table, kind, |_| false);
+        columns.iter_mut().for_each(Column::show_bare);
         columns.iter_mut().for_each(|column| self.typing.apply(table, kind, column));
         let schema = self.provider(table, kind, columns.clone()).schema();
         let noted = |(field, column): (&FieldRef, Column)| match column.source {

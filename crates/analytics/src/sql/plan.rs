@@ -145,6 +145,7 @@ impl Planner {
 
     async fn plan_here(self, parameters: ParamValues) -> Result<Planned> {
         let unbound = self.unbound(Some(parameters.clone())).await?;
+        let unbound = self.with_bare_columns(unbound).map_err(for_user)?;
         // A column's role is taken from here, as the optimizer drops a cast that only ends one.
         let written = unbound.schema().clone();
         let plan = self.settle(unbound, parameters).map_err(|e| self.advise(for_user(e)))?;
@@ -167,6 +168,16 @@ impl Planner {
             explain,
             uses: self.uses.unwrap_or_default(),
             _memory: self.memory,
+        })
+    }
+
+    fn with_bare_columns(&self, plan: LogicalPlan) -> datafusion::common::Result<LogicalPlan> {
+        if !self.app.declarations.has_bare_columns() {
+            return Ok(plan);
+        }
+        optimizer::check_growth(&plan, self.statement.words.tokens)?;
+        declared::show_bare_columns(plan, &|scan, name| {
+            Some(provider_as_source(Arc::new(LakeTable::of(scan)?.with_bare_twin(name)?)))
         })
     }
 
@@ -248,7 +259,7 @@ impl Planner {
                 parameters,
                 carried_roles,
                 tags_parts,
-                has_declared_types: self.app.declarations.apply(),
+                rules: self.app.declarations.rules,
             }
             .added_to(self.session.clone()),
             None => self.session.clone(),
@@ -295,7 +306,9 @@ impl Planner {
         let with_twins = |scan: &TableScan| {
             Some(provider_as_source(Arc::new(LakeTable::of(scan)?.with_misfit_twins()?)))
         };
-        if let Some(guarded) = declared::guard_misfits(&plan, &with_twins)? {
+        let guarded = declared::guard_misfits(&plan, &with_twins)?;
+        let may_meet_misfits = guarded.is_some();
+        if let Some(guarded) = guarded {
             plan = repeatable::guard_filtered(guarded)?;
         }
         if lists_live_rows(&plan) {
@@ -307,7 +320,10 @@ impl Planner {
         if self.statement.words.contains("grouping") {
             plan = optimizer::resolve_grouping(plan, self.session.config_options())?;
         }
-        let plan = self.session.optimize(&optimizer::guard_lists(plan)?)?;
+        let mut plan = self.session.optimize(&optimizer::guard_lists(plan)?)?;
+        if may_meet_misfits {
+            plan = declared::share_conditions(plan, |it| optimizer::push_down(it, &self.session))?;
+        }
         let mut plan = optimizer::released(plan)?;
         if self.statement.words.contains(HISTORY_SCHEMA) {
             plan = super::bounds::note_unseen_bounds(plan)?;

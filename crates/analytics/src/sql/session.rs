@@ -54,7 +54,8 @@ pub fn with_functions(mut builder: SessionStateBuilder) -> SessionStateBuilder {
         .chain(mixed::functions())
         .chain(crate::declared::functions())
         .chain(dialect::functions())
-        .chain([subqueries::function(), optimizer::function()]);
+        .chain(subqueries::functions())
+        .chain([optimizer::function()]);
     builder.scalar_functions().get_or_insert_default().extend(scalars.map(Arc::new));
     builder
         .aggregate_functions()

@@ -4,7 +4,7 @@
 use super::expansion::{MAX_DEPTH, measure};
 use super::rows::RowValues;
 use super::using::SharedColumns;
-use crate::dialect::{Grammar, Meter, is_isnull};
+use crate::dialect::{Grammar, Meter, is_isnull, with_bracketed_keys};
 use crate::memory::{claim_bytes, claim_for_sql};
 use crate::walk;
 use datafusion::sql::sqlparser::ast;
@@ -94,7 +94,7 @@ impl Statement {
         let grammar = Grammar(Meter::for_tokens(count));
         let parsed = Parser::new(&grammar)
             .with_recursion_limit(PARSER_DEPTH)
-            .with_tokens_with_locations(tokens)
+            .with_tokens_with_locations(with_bracketed_keys(tokens))
             .parse_statements();
         if grammar.0.is_spent() {
             return Err(Code::TooLarge

@@ -6,10 +6,12 @@
 
 mod domain;
 mod identity;
+mod only_row;
 mod outer;
 mod rows;
 
 pub use identity::function;
+pub use only_row::SEVERAL_ROWS;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, plan_err};
@@ -22,6 +24,10 @@ use std::collections::hash_map::{Entry, HashMap};
 
 /// A subquery can repeat the query around it, so a chain of them can double the plan at each link.
 const MAX_NODES: usize = 10_000;
+
+pub fn functions() -> [ScalarUDF; 2] {
+    [identity::function(), only_row::function()]
+}
 
 pub fn as_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.apply_with_subqueries(refuse_outer_totals)?;

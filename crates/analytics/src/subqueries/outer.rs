@@ -1,12 +1,13 @@
 //! The rows of a query, to which the answers of its subqueries are joined one by one.
 
 use super::domain::Domain;
+use super::only_row::{self, may_have_several};
 use super::rows::Rows;
 use super::{Names, filter, has_subquery, join, only, project};
 use crate::dialect::{can_fail, never_fails};
 use crate::optimizer::held;
 use crate::repeatable;
-use crate::rewrite::{columns_of, is_single_row};
+use crate::rewrite::columns_of;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
@@ -161,19 +162,26 @@ impl<'a> Outer<'a> {
         Ok((project(rows, renamed)?, on))
     }
 
-    /// A subquery that stands for a value gives its first row, as in SQLite.
     fn value(&mut self, query: LogicalPlan) -> Result<Expr> {
-        let query = if is_single_row(&query) { query } else { first_row(query)? };
-        let Rows { plan, mut values, mut conditions } = Rows::of(query, self, false)?;
+        if !may_have_several(&query) {
+            return Ok(self.columns_of_its_row(query)?.swap_remove(0));
+        }
+        let counted = only_row::counted(query, [self.names.next(), self.names.next()])?;
+        Ok(only_row::function().call(self.columns_of_its_row(counted)?))
+    }
+
+    /// For a subquery that has one row at most. They are NULL where it has none.
+    fn columns_of_its_row(&mut self, query: LogicalPlan) -> Result<Vec<Expr>> {
+        let Rows { plan, values, mut conditions } = Rows::of(query, self, false)?;
         if let Some(plan) = plan {
             let (found, mut columns) = (self.names.next(), columns_of(&plan));
-            let is_plain = columns.contains(&values[0]);
+            let is_plain = values.iter().all(|it| columns.contains(it));
             columns.push(lit(true).alias(&found));
             self.join(JoinType::Left, project(plan, columns)?, conditions)?;
             conditions = if is_plain { Vec::new() } else { vec![ident(found)] };
         }
-        let value = values.swap_remove(0);
-        conjunction(conditions).map_or(Ok(value.clone()), |found| when(found, value).end())
+        let Some(found) = conjunction(conditions) else { return Ok(values) };
+        values.into_iter().map(|value| when(found.clone(), value).end()).collect()
     }
 
     /// A join without a condition holds its left side in memory, so a lone row goes there.
@@ -234,6 +242,7 @@ fn may_fail(condition: &Expr) -> bool {
         query.subquery.exists(|node| Ok(is_correlated && node.expressions().iter().any(may_fail)))
     };
     let in_part = |part: &Expr| match part {
+        Expr::ScalarSubquery(query) if may_have_several(&query.subquery) => Ok(true),
         Expr::ScalarSubquery(query)
         | Expr::Exists(Exists { subquery: query, .. })
         | Expr::InSubquery(InSubquery { subquery: query, .. })

@@ -4,7 +4,7 @@ use super::Kind;
 use super::listed::{Listed, likely_class};
 use super::written::{Written, stored};
 use crate::computed;
-use crate::declared::{DeclaredColumn, Reading, finalized};
+use crate::declared::{DeclaredColumn, Reading, Rules, finalized};
 use crate::mixed::{self, MixedBuilder};
 use crate::sql::AppAt;
 use datafusion::arrow::array::*;
@@ -28,6 +28,12 @@ pub struct Column {
     /// `None` if it has no declared type at this snapshot. Only planning needs it.
     #[serde(skip)]
     pub declared: Option<DeclaredColumn>,
+    /// How a result shows it, if it is retyped and `source` has its declared type.
+    #[serde(skip)]
+    pub bare: Option<Source>,
+    /// The type that it should be compared in, if `source` doesn't give it that.
+    #[serde(skip)]
+    pub lacks: Option<DeclaredColumn>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,18 +89,25 @@ pub fn columns_of(
     let own = table.columns.iter().map(|column| {
         let declared = app.declarations.get(table.id, column.id);
         let is_computed = kind == Kind::View || column.generated == Some(Generated::Virtual);
-        let source = match declared.filter(|it| !it.is_retyped) {
-            Some(it) if is_computed => converted(it, every_shred(column).collect()),
-            Some(it) => by_declaration(&app.app, table, column, it),
+        let as_written = || match history && is_computed {
             // Finding out what it has held would take computing all of history.
-            None if history && is_computed => Source::Mixed(every_shred(column).collect()),
-            None => by_values(&app.app, table, column),
+            true => Source::Mixed(every_shred(column).collect()),
+            false => by_values(&app.app, table, column),
         };
+        let typed =
+            declared.filter(|it| !it.is_retyped || app.declarations.rules == Rules::Revised);
+        let source = match typed {
+            Some(it) if is_computed => converted(app, table, it, every_shred(column).collect()),
+            Some(it) => by_declaration(app, table, column, it),
+            None => as_written(),
+        };
+        let bare = typed.filter(|it| it.is_retyped).map(|_| as_written());
+        let lacks = app.declarations.lacked_by(table.id, column.id);
         let name = match is_reserved(&column.name) {
             true => free_name(table, column),
             false => column.name.clone(),
         };
-        Column { name, source, declared }
+        Column { name, source, declared, bare, lacks }
     });
     let ours = envelope.iter().filter(|(.., shown)| *shown);
     let ours = ours.map(|(name, of, _)| Column::new(*name, Source::Envelope(*of)));
@@ -134,21 +147,27 @@ pub fn held_shreds(app: &App, table: &Table, column: ColumnId) -> Vec<Shred> {
     held.filter(|shred| shred.column == column).copied().collect()
 }
 
-fn converted(to: DeclaredColumn, shreds: Vec<Shred>) -> Source {
-    Source::Declared(finalized(Reading { declaration: to.declaration, shreds, naming: None }))
+fn converted(app: &AppAt, table: &Table, to: DeclaredColumn, shreds: Vec<Shred>) -> Source {
+    let other_units = app.declarations.other_units(table.id, shreds[0].column);
+    Source::Declared(finalized(Reading::new(to.declaration, shreds, other_units)))
 }
 
 /// What the column has held decides only how it is read, and never its type.
-fn by_declaration(app: &App, table: &Table, column: &schema::Column, to: DeclaredColumn) -> Source {
-    let (mut held, own) = (held_shreds(app, table, column.id), to.declaration.of.own_class());
+fn by_declaration(
+    app: &AppAt,
+    table: &Table,
+    column: &schema::Column,
+    to: DeclaredColumn,
+) -> Source {
+    let (mut held, own) = (held_shreds(&app.app, table, column.id), to.declaration.of.own_class());
     if held.is_empty() {
         held.push(Shred { column: column.id, class: own.unwrap_or(StorageClass::Integer) });
     }
     let has_bad_text =
-        own == Some(StorageClass::Text) && app.wide_columns.contains(&(table.id, column.id));
+        own == Some(StorageClass::Text) && app.app.wide_columns.contains(&(table.id, column.id));
     match held[..] {
         [only] if Some(only.class) == own && !has_bad_text => Source::Typed(only),
-        _ => converted(to, held),
+        _ => converted(app, table, to, held),
     }
 }
 
@@ -171,7 +190,24 @@ fn by_values(app: &App, table: &Table, column: &schema::Column) -> Source {
 
 impl Column {
     pub fn new(name: impl Into<String>, source: Source) -> Self {
-        Self { name: name.into(), source, declared: None }
+        Self { name: name.into(), source, declared: None, bare: None, lacks: None }
+    }
+
+    /// Whether it has the values of this one of the table's columns.
+    pub fn is_of(&self, id: ColumnId) -> bool {
+        self.source.shreds().iter().any(|it| it.column == id)
+    }
+
+    /// Makes it give the values that `SELECT *` shows.
+    pub fn show_bare(&mut self) {
+        if let Some(bare) = self.bare.take() {
+            self.source = bare;
+        }
+    }
+
+    /// Its declaration, if it is retyped and operations get it as it was written.
+    pub fn unconverted(&self) -> Option<DeclaredColumn> {
+        self.declared.filter(|it| it.is_retyped && self.bare.is_none())
     }
 
     pub fn field(&self) -> Field {

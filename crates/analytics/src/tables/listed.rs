@@ -52,14 +52,29 @@ pub enum Room {
 
 impl Typing {
     pub fn apply(&self, table: &Table, kind: Kind, column: &mut Column) {
+        let name = column.name.to_ascii_lowercase();
+        match (self, &column.bare) {
+            // The catalogs list a retyped column as results show it, and DuckDB compares it so.
+            (Self::Listed(types), _) if types.contains_key(&name) => {
+                column.show_bare();
+                column.lacks = None;
+            }
+            (Self::ByTable(_), Some(bare)) => {
+                let mut shown = Column::new(&column.name, bare.clone());
+                self.apply(table, kind, &mut shown);
+                column.bare = Some(shown.source);
+                return;
+            }
+            _ => {}
+        }
         let shreds = column.source.shreds();
         let own = table.columns.iter().find(|own| shreds.iter().any(|it| it.column == own.id));
         let Some(listed) = own.map(|own| Listed::of(&own.declared_type)) else { return };
         let has = column.field().data_type().clone();
         let to = match self {
-            Self::Listed(types) => types.get(&column.name.to_ascii_lowercase()).copied(),
+            Self::Listed(types) => types.get(&name).copied(),
             Self::ByTable(all) => (all.iter().find(|it| (it.0, it.1) == (kind, table.id)))
-                .and_then(|it| it.2.get(&column.name.to_ascii_lowercase()).copied()),
+                .and_then(|it| it.2.get(&name).copied()),
             Self::Roomy(_) if has != DataType::Int64 => None,
             Self::Roomy(Room::Declared) => (listed == Listed::Double).then_some(listed),
             Self::Roomy(Room::Possible) => (!listed.is_whole()).then_some(Listed::Double),

@@ -10,9 +10,11 @@ mod pushdown;
 mod reader;
 mod rekeyed;
 mod remade;
+mod respelled;
 mod scan;
 mod slices;
 mod steps;
+mod twice_spelled;
 mod twins;
 mod written;
 

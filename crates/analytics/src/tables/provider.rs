@@ -5,13 +5,15 @@ use super::other_versions::{check_all_stored, other_versions};
 use super::pushdown::{Bounds, in_both};
 use super::rekeyed::FeedKey;
 use super::remade::{Follower, Unseen};
-use super::twins::{misfit_twin, written_twin};
+use super::respelled::Respelling;
+use super::twice_spelled::check_spellings;
+use super::twins::{bare_twin, misfit_twin, written_twin};
 use super::{Column, LakeScan, Namesakes, Reader, ScanSpec, Slice, Source, held_shreds};
 use crate::computed::{ClassesHeld, Computed, Generator, ViewQuery, held_by};
-use crate::declared::DeclaredType;
+use crate::declared::{Declarations, DeclaredType, bare_name};
 use crate::dialect::Role;
 use crate::errors::from_lake;
-use crate::mixed::{Collation, Conversion, Declared};
+use crate::mixed::{self, Collation, Conversion, Declared};
 use async_trait::async_trait;
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::catalog::{Session, TableProvider};
@@ -83,6 +85,7 @@ pub struct LakeTable {
     view: View,
     erased: Erased,
     app: Arc<App>,
+    declarations: Arc<Declarations>,
     table: Arc<Table>,
     pub kind: Kind,
     columns: Vec<Column>,
@@ -94,7 +97,7 @@ impl LakeTable {
     pub fn new(
         reader: Reader,
         (view, erased): (View, Erased),
-        app: Arc<App>,
+        (app, declarations): (Arc<App>, Arc<Declarations>),
         table: &Table,
         kind: Kind,
         columns: Vec<Column>,
@@ -105,6 +108,7 @@ impl LakeTable {
             view,
             erased,
             app,
+            declarations,
             table,
             kind,
             columns,
@@ -162,6 +166,7 @@ impl LakeTable {
                 collation,
                 affinity,
                 unconverted,
+                lacks: column.lacks,
                 time: DeclaredType::of(&own.declared_type).filter(|it| {
                     it.is_time() && is_as_written && self.role(column) != Some(Role::Vacant)
                 }),
@@ -171,9 +176,8 @@ impl LakeTable {
         self.columns.iter().map(of).collect()
     }
 
-    /// A retyped column gives its values as written, and converts them where an operation needs its type.
     fn role(&self, column: &Column) -> Option<Role> {
-        let retyped = column.declared.filter(|it| it.is_retyped).map(|it| it.declaration);
+        let retyped = column.unconverted().map(|it| it.declaration);
         self.role_by_values(column).or(retyped.map(Role::Retyped))
     }
 
@@ -214,6 +218,14 @@ impl LakeTable {
     /// The same table with the values as they were written beside each column that converts them.
     pub fn with_written_twins(&self) -> Option<Self> {
         self.with_twins(written_twin)
+    }
+
+    /// The same table with what a result shows for one retyped column.
+    pub fn with_bare_twin(&self, name: &str) -> Option<Self> {
+        let twin = bare_twin(self.columns.iter().find(|it| it.name == name)?)?;
+        let mut wider = self.clone();
+        wider.columns.push(twin);
+        Some(wider)
     }
 
     /// The same table with a twin for each column that may have misfits.
@@ -313,7 +325,7 @@ impl LakeTable {
     }
 
     /// Refuses a scan that may follow the feed across a release that no change tells of.
-    async fn check_feed(&self, scan: &mut Scan) -> Result<Option<FeedKey>, Error> {
+    async fn check_feed(&self, scan: &mut Scan, read: &[Column]) -> Result<Option<FeedKey>, Error> {
         if self.kind != Kind::History {
             return Ok(None);
         }
@@ -325,7 +337,31 @@ impl LakeTable {
         left_off.check_formulas(&self.table).await?;
         left_off.check_held_back_defaults(&self.table, &follower).await?;
         left_off.check_not_lost().await?;
+        let is_typed = |id| read.iter().any(|it| it.is_of(id) && !mixed::is_twin(&it.name));
+        let columns = self.table.columns.iter().filter(|it| is_typed(it.id)).collect();
+        let (reader, declarations, table) = (&self.reader, &*self.declarations, &*self.table);
+        let respelling = Respelling { reader, app, declarations, table, columns };
+        respelling.check(&follower, scan, &self.unseen).await?;
         FeedKey::of(&self.app, &self.table, &follower, scan)
+    }
+
+    /// Refuses a replay that could take two rows for one, since it reads their key only in its declared type.
+    async fn check_feeds_key(&self, scan: &Scan, read: &[Column]) -> Result<()> {
+        let of_id = |id: &ColumnId| self.columns.iter().find(|it| it.is_of(*id));
+        let key = Vec::from_iter(self.table.primary_key.iter().filter_map(of_id));
+        let is_read = |name: &str| read.iter().any(|it| it.name == name);
+        let is_converted = |column: &&&Column| {
+            let Source::Declared(reading) = &column.source else { return false };
+            let of = reading.declaration.of;
+            (of.own_class().is_none() && of != DeclaredType::Boolean)
+                && is_read(&column.name)
+                && !is_read(&mixed::twin_name(&column.name))
+                && !is_read(&bare_name(&column.name))
+        };
+        let Some(converted) = key.iter().find(is_converted) else { return Ok(()) };
+        let sources = Vec::from_iter(key.iter().map(|it| &it.source));
+        check_spellings(&self.reader.lake, (scan, self.view.shards), &sources, &converted.name)
+            .await
     }
 
     fn lake_scan(&self, columns: &[Column], bounds: &Bounds) -> Scan {
@@ -406,7 +442,10 @@ impl TableProvider for LakeTable {
         // A table's own column may have that name.
         let numbered = bounds.ids.filter(|_| self.envelope_named("_db_id").is_some());
         scan.focus.databases = in_both(named, numbered).map(Arc::new);
-        let feed_key = self.check_feed(&mut scan).await.map_err(from_lake)?;
+        let feed_key = self.check_feed(&mut scan, &columns).await.map_err(from_lake)?;
+        if feed_key.is_some() {
+            self.check_feeds_key(&scan, &columns).await?;
+        }
         // A feed's check must see every change.
         if let Some(names) = &bounds.causes
             && self.envelope_named("_cause").is_some()
@@ -443,7 +482,7 @@ impl TableProvider for LakeTable {
         }
         for column in &columns {
             if let Source::Declared(reading) = &column.source {
-                reading.naming.iter().for_each(|it| it.widen(&mut scan));
+                reading.widen(&mut scan);
             }
         }
         let useful = slices.len().max((Slice::rows_in(&slices) / ROWS_A_PARTITION) as usize);

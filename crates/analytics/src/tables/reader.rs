@@ -4,8 +4,8 @@
 //! live tables are cached, since analysts ask many questions of one snapshot.
 
 use super::Namesakes;
-use crate::computed::{AppView, ClassesHeld};
-use crate::declared::Declarations;
+use crate::computed::{AppView, ClassesHeld, describe_views};
+use crate::declared::{Declarations, Past, Rules};
 use crate::errors::{crashed, from_lake};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::common::{DataFusionError, Result};
@@ -16,7 +16,9 @@ use moka::future::Cache;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_lake::layout::Shred;
-use tidewater_lake::{ALL_DATABASES, Cut, Focus, Lake, Picked, Rows, Scan, Undecoded, once_each};
+use tidewater_lake::{
+    ALL_DATABASES, App, Cut, Focus, Lake, Picked, Rows, Scan, Undecoded, once_each,
+};
 use tidewater_model::{
     AppId, Code, ColumnId, Error, ShardId, SnapshotId, TableId, Timestamp, Version,
 };
@@ -31,7 +33,7 @@ pub(super) const READ_AHEAD: usize = 4;
 
 type CutAndErasures = (Cut, SnapshotId);
 /// Whether the lake was finalized, the released version, and when that and the staged one were published.
-type SchemaAt = (bool, AppId, Version, [Option<Timestamp>; 2]);
+type SchemaAt = (Rules, AppId, Version, [Option<Timestamp>; 2]);
 type Picks = Arc<Vec<Picked>>;
 
 /// The lake, with what this node has worked out about it.
@@ -41,8 +43,8 @@ pub struct Reader {
     pub disk: Arc<DiskManager>,
     /// What all of the node's queries share.
     pub memory_bytes: usize,
-    pub views: moka::sync::Cache<(AppId, Version, Timestamp), Arc<[AppView]>>,
-    pub declarations: moka::sync::Cache<SchemaAt, Arc<Declarations>>,
+    views: moka::sync::Cache<(AppId, Version, Timestamp), Arc<[AppView]>>,
+    declarations: Cache<SchemaAt, Arc<Declarations>>,
     /// What some computed columns of a table or a view hold.
     pub held: Cache<(CutAndErasures, AppId, TableId, Vec<ColumnId>), ClassesHeld>,
     namesakes: Cache<(Cut, AppId), Namesakes>,
@@ -68,7 +70,7 @@ impl Reader {
             disk,
             memory_bytes,
             views: views.time_to_idle(IDLE_TIME).build(),
-            declarations: moka::sync::Cache::builder()
+            declarations: Cache::builder()
                 .max_capacity(CACHED_FACTS)
                 .time_to_idle(IDLE_TIME)
                 .build(),
@@ -76,6 +78,26 @@ impl Reader {
             namesakes: Cache::new(CACHED_FACTS),
             picks: picks.time_to_idle(IDLE_TIME).build(),
         }
+    }
+
+    pub fn views_of(&self, App { version, .. }: &App) -> Arc<[AppView]> {
+        let describe = || describe_views(&version.schema).into();
+        self.views.get_with((version.app, version.version, version.published_at), describe)
+    }
+
+    pub async fn declarations_of(
+        &self,
+        app: &App,
+        rules: Rules,
+    ) -> Result<Arc<Declarations>, Error> {
+        let published =
+            [Some(&app.version), app.staged.as_ref()].map(|it| it.map(|it| it.published_at));
+        let finding = async {
+            let past = Past::of(&self.lake, app).await?;
+            Declarations::of(rules, app, &past, &self.views_of(app)).map(Arc::new)
+        };
+        let key = (rules, app.version.app, app.version.version, published);
+        self.declarations.try_get_with(key, finding).await.map_err(Arc::unwrap_or_clone)
     }
 
     pub async fn namesakes(&self, scan: &Scan, shards: u32) -> Result<Namesakes, Error> {

@@ -108,6 +108,11 @@ impl Follower {
         Ok(Self { versions, replays, at_bound })
     }
 
+    /// Whether its constant bound is from after the release that followed this version.
+    pub fn has_passed(&self, version: Version) -> bool {
+        self.at_bound.as_ref().is_some_and(|it| it.version > version)
+    }
+
     /// Refuses a scan of the changes since a place at which a name that it reads meant another thing.
     /// Its bounds may leave out the updates that ended the stages of the versions in `staged`.
     pub async fn check_names(

@@ -43,6 +43,9 @@ pub struct Head {
     /// The snapshot that finalized cluster version 4, with its time. Analysts get declared types from it on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub declared_types_from: Option<Since<4, (SnapshotId, Timestamp)>>,
+    /// The same for cluster version 5, which revised the rules for those types.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revised_types_from: Option<Since<5, (SnapshotId, Timestamp)>>,
 }
 
 fn not_yet() -> Timestamp {

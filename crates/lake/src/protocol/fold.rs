@@ -144,6 +144,9 @@ impl Draft {
         let from_here =
             updates::Since::new(self.head.version, (self.head.snapshot, self.stamp.time));
         self.head.declared_types_from = self.head.declared_types_from.or(from_here);
+        let from_here =
+            updates::Since::new(self.head.version, (self.head.snapshot, self.stamp.time));
+        self.head.revised_types_from = self.head.revised_types_from.or(from_here);
         if let Some(scrub) = offer.scrub.as_deref().filter(|it| it.to > self.head.scrub.to) {
             self.head.scrub = scrub.clone();
         }

@@ -148,17 +148,27 @@ impl Lake {
     }
 
     /// The ids and names of the app's databases in a scan's range that exist at its cut, in order.
+    /// It leaves out those that were erased by the snapshot which the scan's focus names.
     pub async fn databases_in(&self, scan: &Scan) -> Result<Vec<(DbId, String)>> {
         let target = &Target { lane: Lane::Created, rows: Rows::Live, ..scan.want().target };
         let deleted = |head: Arc<Head>| async move { ended(&self.objects, &head, target).await };
         let deleted = self.objects.planned(scan.cut.snapshot, deleted).await?;
+        let erased = |head: Arc<Head>| async move {
+            let mut rows = scan.want();
+            if scan.focus.erased_to.is_some() {
+                rows.hide_erased(&self.objects, &head).await?;
+            }
+            Ok(FxHashSet::from_iter(rows.hidden.iter().flat_map(|it| it.after(<_>::default()))))
+        };
+        let erased = self.objects.planned(scan.cut.snapshot, erased).await?;
         let want = Want::new(target.clone(), &[Envelope::DbName, Envelope::App], Values::NONE);
         let want = Want { focus: scan.want().focus, ..want };
         let (mut batches, mut found) = (read(self.objects.clone(), want), Vec::new());
         while let Some(batch) = batches.try_next().await? {
             let apps = batch.envelope(Envelope::App).as_primitive::<UInt32Type>();
             for (row, db) in batch.databases().iter().copied().map(DbId).enumerate() {
-                if apps.is_valid(row) && apps.value(row) == scan.app.0 && !deleted.contains(&db) {
+                let is_gone = deleted.contains(&db) || erased.contains(&db);
+                if apps.is_valid(row) && apps.value(row) == scan.app.0 && !is_gone {
                     found.push((db, batch.names().value(row).into()));
                 }
             }

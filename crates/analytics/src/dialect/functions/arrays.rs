@@ -126,10 +126,12 @@ fn is_among(call: &Call, values: Vec<Value>) -> Result<Expr> {
     let [value, array] = <[Value; 2]>::try_from(values).expect("it takes two");
     let listed = match (&array.expr, array.text()) {
         (Expr::Placeholder(it), _)
-            if matches!(value.of, Type::Bigint | Type::Double | Type::Boolean) =>
+            if value.of.is_number() || value.of.is_time() || value.of == Type::Boolean =>
         {
             let value = match value.of {
                 Type::Boolean => call.passed_as(value, Type::Boolean)?,
+                // Only the parameter's type is wanted here, and every numeric has the same for a client.
+                Type::Numeric => call.cast(value, &DataType::Decimal128(38, 0), Mode::Implicit)?,
                 _ => value,
             };
             let field = Field::new("", DataType::new_list(value.data_type, true), true);

@@ -4,7 +4,7 @@ use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator};
 use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use std::any::TypeId;
 
 #[derive(Debug)]
@@ -119,6 +119,52 @@ fn in_list(parser: &mut Parser, left: &Expr) -> Result<Expr, ParserError> {
     let list = parser.parse_comma_separated(Parser::parse_expr)?;
     parser.expect_token(&Token::RParen)?;
     Ok(Expr::InList { expr: left.clone().into(), list, negated })
+}
+
+/// The parser would end a key of `ROLLUP((a + b)::text)` at its first bracket, so such a key gets another pair.
+pub fn with_bracketed_keys(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    use Token::{Comma, LParen, RParen};
+    let is_word = |it: &&TokenWithSpan| !matches!(it.token, Token::Whitespace(_));
+    let has_keys =
+        |it: &Token| [Keyword::ROLLUP, Keyword::CUBE, Keyword::SETS].contains(&keyword(it));
+    if !tokens.iter().any(|it| has_keys(&it.token)) {
+        return tokens;
+    }
+    // For each open bracket: whether it lists keys, and where its current key began if that was with a bracket.
+    let (mut open, mut all) = (Vec::<(bool, Option<usize>)>::new(), Vec::<TokenWithSpan>::new());
+    for token in tokens {
+        let opens = (token.token == LParen).then(|| all.iter().rfind(is_word));
+        let last = opens.flatten().map(|it| it.token.clone());
+        match (&token.token, open.last_mut()) {
+            (Comma | RParen, Some((_, start))) => {
+                if let Some(start) = start.take().filter(|it| goes_on_after_brackets(&all[*it..])) {
+                    all.insert(start, TokenWithSpan::wrap(LParen));
+                    all.push(TokenWithSpan::wrap(RParen));
+                }
+            }
+            (LParen, Some((true, start))) if matches!(last, Some(LParen | Comma)) => {
+                *start = Some(all.len())
+            }
+            _ => {}
+        }
+        match token.token {
+            LParen => open.push((last.as_ref().is_some_and(has_keys), None)),
+            RParen => drop(open.pop()),
+            _ => {}
+        }
+        all.push(token);
+    }
+    all
+}
+
+/// For tokens that begin with a bracket.
+fn goes_on_after_brackets(tokens: &[TokenWithSpan]) -> bool {
+    let mut depth = 0;
+    let mut rest = tokens.iter().map(|it| &it.token).skip_while(|it| {
+        depth += i32::from(**it == Token::LParen) - i32::from(**it == Token::RParen);
+        depth > 0
+    });
+    rest.next().is_some() && rest.any(|it| !matches!(it, Token::Whitespace(_)))
 }
 
 impl Dialect for Grammar {

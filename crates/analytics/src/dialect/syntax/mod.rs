@@ -14,7 +14,7 @@ mod with_queries;
 pub use clauses::{all_of, clauses, derived, table_alias, unbracket_sorted};
 pub use expressions::{call, first_argument};
 pub(crate) use grammar::supports;
-pub use grammar::{Grammar, is_isnull};
+pub use grammar::{Grammar, is_isnull, with_bracketed_keys};
 pub use meter::Meter;
 pub use names::{
     NAMED, column_or_item, each_own_expr, first_items, label_at, label_shown, name_of, plan_named,

@@ -1,3 +1,30 @@
 //! The cases in `tests/cases/types`.
 
-cases! {}
+cases! {
+    promise_query_of_one_workspace_is_refused_for_anothers_misfit,
+    promise_random_queries_agree_with_postgresql,
+    stop_last_instant_of_9999_with_seven_digits_does_not_fit,
+    stop_one_json_number_refuses_every_workspaces_json_queries,
+    stop_view_of_two_sound_columns_is_refused_as_a_misfit,
+    wrong_column_retyped_between_numbers_is_computed_in_its_old_type,
+    wrong_column_retyped_to_a_time_sorts_and_groups_as_text,
+    wrong_column_retyped_to_boolean_never_equals_a_quoted_truth,
+    wrong_duckdbs_iceberg_transaction_reads_null_for_a_column_that_became_a_time,
+    wrong_exact_decimal_is_rounded_for_a_client_that_binds_a_factor,
+    wrong_feed_keeps_deleted_rows_across_the_update_that_brings_declared_types,
+    wrong_feed_keeps_old_times_after_a_release_states_their_unit,
+    wrong_feed_loses_a_row_whose_key_has_two_spellings,
+    wrong_fits_is_true_for_a_misfit_behind_a_union_view,
+    wrong_iceberg_has_null_for_a_large_integer_that_fits_its_numeric,
+    wrong_iceberg_is_silent_while_it_lacks_a_cut_off_regions_writes,
+    wrong_iceberg_sum_leaves_out_a_value_that_does_not_fit,
+    wrong_max_of_a_retyped_time_is_compared_with_a_date_as_a_number,
+    wrong_query_command_rounds_exact_decimals,
+    wrong_running_total_of_whole_cents_stops_fitting_its_decimal,
+    wrong_scalar_subquery_takes_another_workspaces_row,
+    wrong_staged_retype_changes_every_analysts_answers,
+    wrong_time_with_an_offset_loses_it_in_a_subquery,
+    wrong_times_that_were_written_in_seconds_read_as_1970_after_a_release_changes_the_unit,
+    wrong_view_invents_a_row_for_an_erased_database_that_is_left_out,
+    wrong_view_with_a_union_compares_its_times_as_numbers_or_text,
+}
