@@ -62,7 +62,23 @@ pub const RULES: &[(&str, Rule)] = &[
     ("merges", Rule::Dropped),
     ("moves", Rule::Dropped),
     ("nodes", Rule::Relearnt),
-    ("python_libsql", union("app, used_at")),
+    (
+        "python_choices",
+        Rule::Added {
+            columns: "app, is_allowed, chosen_at",
+            ending: "WHERE true ON CONFLICT DO UPDATE
+                SET is_allowed = excluded.is_allowed, chosen_at = excluded.chosen_at
+                WHERE chosen_at < excluded.chosen_at",
+        },
+    ),
+    // An app that the kept catalog has, and that has no row there, has refused the client.
+    (
+        "python_libsql",
+        Rule::Added {
+            columns: "app, used_at",
+            ending: "WHERE value->>0 NOT IN (SELECT id FROM apps) ON CONFLICT DO NOTHING",
+        },
+    ),
     ("regions", Rule::Relearnt),
     ("sync_files", union("file, db")),
     (

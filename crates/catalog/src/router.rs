@@ -395,6 +395,10 @@ impl Router {
         self.group(group, &[]).is_written_off.store(true, Relaxed);
     }
 
+    pub fn is_written_off(&self, group: GroupId) -> bool {
+        self.group(group, &[]).is_written_off.load(Relaxed)
+    }
+
     /// Whether this node believes that it leads a group.
     pub fn leads(&self, group: GroupId) -> bool {
         self.0.local.get(group).is_some_and(|view| view.leader == Some(self.net().me()))

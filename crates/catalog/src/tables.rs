@@ -18,6 +18,7 @@ const STEPS: &[&str] = &[
     include_str!("format-6.sql"),
     include_str!("format-7.sql"),
     include_str!("format-8.sql"),
+    include_str!("format-9.sql"),
 ];
 const SINCE: &str = "-- Since cluster version ";
 

@@ -168,7 +168,7 @@ fn write_off(remote: &Remote, recover_to: &[String], yes: bool, switched_off: bo
         "nothing was changed: add --recover-to REGION to keep the lost groups' databases, or --yes \
          to delete them"
     );
-    let body = json!({"recover_to": recover_to, "yes": recover_to.is_empty(), "switched_off": switched_off});
+    let body = json!({"recover_to": recover_to, "yes": yes || recover_to.is_empty(), "switched_off": switched_off});
     let reply = post_to_the_end(remote, &body)?;
     remote.show(&reply, |reply| {
         let [groups, all, recovered, resumed] =
@@ -184,7 +184,8 @@ fn write_off(remote: &Remote, recover_to: &[String], yes: bool, switched_off: bo
         )];
         if recovered.len() < all.len() {
             lines.push(format!(
-                "Bring each deleted one back with `tidewater db create NAME --region REGION --from NAME@{}`.",
+                "Bring each deleted one back with `tidewater db create NAME --region REGION --from NAME@{}`. \
+                 One with no time below has no past in the lake, so make it again from its source.",
                 field(reply, "at")
             ));
         }

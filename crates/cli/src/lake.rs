@@ -41,14 +41,13 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
 }
 
 fn reseed(preview: bool, yes: bool, remote: &Remote) -> Result<()> {
-    let reseed = |preview: bool, yes: bool| {
-        remote.post("/v1/lake/reseed", json!({"preview": preview, "yes": yes}))
-    };
+    let post = |body| remote.post("/v1/lake/reseed", body);
+    let reseed = |preview: bool, yes: bool| post(json!({"preview": preview, "yes": yes}));
     if preview || yes {
         return remote.show(&reseed(preview, yes)?, report);
     }
     let plan = reseed(true, false)?;
-    let discards = !discarded(&plan).is_empty();
+    let discards = discarded(&plan).next().is_some();
     // Even then it runs, since an interrupted reseed may have left only its last steps.
     if !has_nothing_to_do(&plan) {
         eprintln!("{}", report(&plan));
@@ -57,12 +56,17 @@ fn reseed(preview: bool, yes: bool, remote: &Remote) -> Result<()> {
             "nothing was changed, as writes would be discarded for good: to accept that, add --yes"
         );
     }
-    remote.show(&reseed(false, discards)?, report)
+    // The answer covers only the databases that the preview has named.
+    let mut body = json!({"yes": discards});
+    let named = Vec::from_iter(discarded(&plan).filter_map(|it| it.get("id")));
+    if !named.is_empty() {
+        body["only"] = json!(named);
+    }
+    remote.show(&post(body)?, report)
 }
 
-fn discarded(reply: &Value) -> Vec<String> {
-    let steps = list(&reply["databases"]).iter().filter(|it| it["discards_writes"] == true);
-    steps.map(|it| field(it, "name")).collect()
+fn discarded(reply: &Value) -> impl Iterator<Item = &Value> {
+    list(&reply["databases"]).iter().filter(|it| it["discards_writes"] == true)
 }
 
 fn has_nothing_to_do(reply: &Value) -> bool {
@@ -93,7 +97,12 @@ fn report(reply: &Value) -> String {
     let (groups, databases) = (list(&reply["groups"]).len(), list(&reply["databases"]).len());
     lines.extend((databases > 0).then(|| records(&columns, &reply["databases"])));
     let (groups, databases) = (count(groups, "group"), count(databases, "database"));
-    let discarded = discarded(reply).join(", ");
+    if list(&reply["databases"]).iter().any(|it| it["action"] == "recover") {
+        lines.push(
+            "A recovered database may have lost the writes that came after the lake's last.".into(),
+        );
+    }
+    let discarded = Vec::from_iter(discarded(reply).map(|it| field(it, "name"))).join(", ");
     lines.extend((!discarded.is_empty()).then(|| {
         format!(
             "Copies of these have writes that may be nowhere else, and go with them: {discarded}."

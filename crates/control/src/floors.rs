@@ -12,7 +12,7 @@ use std::collections::HashMap;
 use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::home::{GroupCall, NewDatabase};
 use tidewater_model::updates::Since;
-use tidewater_model::{DbId, GroupId, Lsn, Result};
+use tidewater_model::{Code, DbId, GroupId, Lsn, Result};
 
 const PAGE: u32 = 1000;
 const CALLS_AT_ONCE: usize = 64;
@@ -29,12 +29,23 @@ const BOUND_UNKNOWN_ENDS: &str = "
     WHERE name IN (SELECT value FROM json_each(?)) AND state = 'deleted' AND NOT hidden
         AND id NOT IN (SELECT db FROM last_lsns)";
 
+/// The same for databases that the lake knows to have come at least so far, unless more is known already.
+const BOUND_BY_THE_LAKE: &str = "
+    INSERT INTO last_lsns
+    SELECT databases.id, max(given.value->>1, max(?2 - {created}, 0) + 3600000000 + (
+        SELECT coalesce(max(lsn), 0) FROM databases other JOIN last_lsns ON db = other.id
+        WHERE other.name = databases.name AND other.id != databases.id))
+    FROM json_each(?1) given CROSS JOIN databases ON databases.id = given.value->>0
+    WHERE given.value->>1 > coalesce((SELECT lsn FROM last_lsns WHERE db = databases.id), 0)
+    ON CONFLICT DO UPDATE SET lsn = excluded.lsn";
+
 const FLOORS: &str = "
     SELECT name, max(lsn) FROM databases JOIN last_lsns ON db = id
     WHERE name IN (SELECT value FROM json_each(?)) AND NOT hidden GROUP BY name";
 
 pub(crate) fn noting_last_lsn(db: DbId, lsn: Lsn) -> Sql {
-    Sql::new("INSERT OR IGNORE INTO last_lsns VALUES (?, ?)").bind(db).bind(lsn)
+    let sql = "INSERT INTO last_lsns VALUES (?1, ?2) ON CONFLICT DO UPDATE SET lsn = max(lsn, ?2)";
+    Sql::new(sql).bind(db).bind(lsn)
 }
 
 impl Control {
@@ -65,6 +76,18 @@ impl Control {
         let statements = [bound, Sql::new(FLOORS)].map(|sql| sql.bind(&names));
         let [_, floors] = self.catalog().write(statements).await?;
         Ok(floors.into_iter().map(|mut row| (row.get(), since.map(|()| row.get()))).collect())
+    }
+
+    /// For databases that end with no home to report their last LSNs.
+    pub async fn bound_last_lsns(&self, reached: &[(DbId, Lsn)]) -> Result<()> {
+        if reached.is_empty() || self.keeps_floors().await?.is_none() {
+            return Ok(());
+        }
+        let sql = BOUND_BY_THE_LAKE.replace("{created}", &created_at_sql("databases.id"));
+        for page in reached.chunks(PAGE as usize) {
+            self.catalog().write([Sql::new(&sql).bind(json(&page)).bind(self.now())]).await?;
+        }
+        Ok(())
     }
 
     /// Has the driver look at every database under a reused name. A recovery may have lost a floor,
@@ -117,7 +140,11 @@ impl Control {
         let Some(floor) = floor else { return Ok(()) };
         let mut home = self.router().home(entry.db, &entry.home);
         let call = GroupCall::SkipPast(floor.map(|floor| (entry.db, floor)));
-        self.router().call_home(&mut home, call, Timeouts::SQL).await.map(drop)
+        match self.router().call_home(&mut home, call, Timeouts::SQL).await {
+            // Whatever gives it a home again also has its floor reviewed.
+            Err(error) if error.code == Code::NotFound => Ok(()),
+            reply => reply.map(drop),
+        }
     }
 
     /// Tells a group that no floor is due, if that is so. Its listeners then need no catalog to resume.

@@ -142,7 +142,7 @@ impl Control {
         let checkups = join_all(checkups.collect::<Vec<_>>());
         let versions = self.versions_of(config.nodes.iter().map(|node| node.id).collect());
         let shortages = join_all(Vec::from_iter(peers.iter().map(|id| self.shortages_of(*id))));
-        let (survey, mut up, troubles, checkups, versions, shortages) = futures::join!(
+        let (mut survey, mut up, troubles, checkups, versions, shortages) = futures::join!(
             survey,
             self.nodes_up(&config),
             self.troubles(),
@@ -173,6 +173,12 @@ impl Control {
         );
         problems
             .extend(overdue.map(|what| Problem { what, remedy: "mend what it waits for".into() }));
+        // A living member keeps its copy of a group that was written off, and owes that group nothing.
+        let is_needed = |group: &GroupId| !self.router().is_written_off(*group);
+        for (_, node) in survey.nodes.iter_mut().filter(|(id, _)| !layout.is_dead(**id)) {
+            node.groups.retain(is_needed);
+            node.coming_back.retain(|(group, _)| is_needed(group));
+        }
         let mut findings = Findings {
             config: &config,
             layout,

@@ -142,10 +142,11 @@ impl Control {
 
     async fn duties(&self) -> Result<Duties> {
         let me = self.net().me();
-        let groups = match self.net().my_config().role {
+        let mut groups = match self.net().my_config().role {
             Role::Edge => self.call_node(me, &NodeCall::Status, Timeouts::STATUS).await?.groups,
             Role::Lake | Role::Store => Vec::new(),
         };
+        groups.retain(|id| !self.router().is_written_off(*id));
         let led = self.survey(Vec::new(), groups.clone()).await.groups;
         let members = led.values().flat_map(|led| led.status.members.iter().copied());
         let stopping = self.which_are_stopping(members.collect()).await;

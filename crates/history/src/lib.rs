@@ -20,6 +20,7 @@ mod feed;
 mod file;
 mod find;
 mod gaps;
+mod interruptions;
 mod load;
 mod moves;
 mod names;
@@ -120,6 +121,7 @@ pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History
     }));
     tokio::spawn(history.clone().keep_tidy());
     tokio::spawn(history.clone().keep_ending_the_unrebuilt());
+    tokio::spawn(history.clone().keep_finishing_reseeds());
     tokio::spawn(history.clone().keep_verifying_the_earlier());
     tokio::spawn(history.clone().keep_erasing());
     tokio::spawn(history.clone().keep_dropping_erased_copies());

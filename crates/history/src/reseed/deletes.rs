@@ -1,7 +1,7 @@
 //! Finds the databases that have ended, when the catalog and the lake have both lost that.
 
-use super::{ASKED_TOGETHER, Action, Reseeding, Step};
-use std::collections::{BTreeMap, BTreeSet};
+use super::{ASKED_TOGETHER, Action, Reseeding};
+use std::collections::BTreeSet;
 use tidewater_control::{Listing, several_at_once};
 use tidewater_lake::Database;
 use tidewater_model::home::DatabaseInfo;
@@ -14,11 +14,15 @@ impl Reseeding {
             || self.listings.get(&db).is_some_and(Listing::is_deleted)
     }
 
+    pub(super) fn has_ended_anywhere(&self, db: DbId) -> bool {
+        self.is_deleted(db) || self.in_lake.get(&db).is_some_and(Database::is_deleted)
+    }
+
     pub(super) fn is_erased(&self, db: DbId) -> bool {
         self.control().router().net().erased().contains(db)
     }
 
-    fn unheld(&self) -> impl Iterator<Item = &Listing> {
+    pub(super) fn unheld(&self) -> impl Iterator<Item = &Listing> {
         self.listings.values().filter(|it| it.is_live() && !self.owners.contains_key(&it.db))
     }
 
@@ -76,24 +80,6 @@ impl Reseeding {
         Ok(deleted.into_iter().collect())
     }
 
-    /// Those of these databases that have been deleted, and of which no group has more for the lake.
-    pub(super) async fn never_to_end(&self, mut alive: Vec<Database>) -> Result<Vec<Database>> {
-        // The group that deleted it may have lost that. Until a delete has finished, one may hold it.
-        alive.retain(|it| {
-            self.deleted.contains(&it.db)
-                || self.listings.get(&it.db).is_some_and(Listing::has_ended)
-        });
-        if alive.is_empty() {
-            return Ok(alive);
-        }
-        let asks = self.routes.keys().map(|group| self.control().buffered(*group));
-        for buffered in several_at_once(asks.collect()).await? {
-            alive.retain(|it| !buffered.firsts.contains_key(&it.db));
-        }
-        let newest = self.lake.newest_of(&Vec::from_iter(alive.iter().map(|it| it.db))).await?;
-        Ok(newest.into_values().filter(|it| !it.is_deleted()).collect())
-    }
-
     /// Users go on deleting databases, and revoking their tokens, until the group has stopped. So this
     /// comes after that, for each database that it might be given back.
     pub(super) async fn list_again(&mut self, group: GroupId) -> Result<()> {
@@ -108,78 +94,22 @@ impl Reseeding {
         Ok(())
     }
 
-    /// A delete finds no home for a database that a reseed has ended, and old pointers may lead it
-    /// in a circle.
+    /// Frees the names of the databases that have ended in the lake, or whose only copies were dropped. A
+    /// delete finds no home for those, and old pointers may lead it in a circle.
     pub(super) async fn finish_deletes(&mut self) -> Result<()> {
-        let mut ended = self.lake.newest_of(&self.control().unfinished_deletes().await?).await?;
-        ended.retain(|_, it| it.is_deleted());
-        let mut ended = Vec::from_iter(ended.into_keys());
+        let mut ended = self.control().unfinished_deletes().await?;
+        let deleted = BTreeSet::from_iter(
+            self.steps.lock().iter().filter(|it| it.action == Action::Delete).map(|it| it.id),
+        );
+        ended.extend(&deleted);
+        let newest = self.lake.newest_of(&ended).await?;
+        ended.retain(|db| newest.get(db).map_or(deleted.contains(db), Database::is_deleted));
         self.look_again(&ended).await?;
         ended.retain(|db| !self.owners.contains_key(db));
-        self.control().forget_lost(&[], &ended, &[]).await
+        self.note_deleted(&ended).await
     }
 
-    /// A database that is served keeps its name. One that the catalog has given it to, and that no
-    /// group holds, ends.
-    pub(super) async fn free_names(&mut self, mut held: Vec<&DatabaseInfo>) -> Result<()> {
-        held.retain(|it| {
-            let has_ended = self.in_lake.get(&it.db).is_some_and(Database::is_deleted);
-            !it.is_hidden && !has_ended && !self.listings.contains_key(&it.db)
-        });
-        let names: BTreeSet<_> = held.iter().map(|it| &it.name).collect();
-        let is_displaced = |it: &&Listing| {
-            names.contains(&it.name) && !self.in_lake.get(&it.db).is_some_and(Database::is_deleted)
-        };
-        let mut displaced: BTreeMap<_, _> =
-            self.unheld().filter(is_displaced).map(|it| (it.db, it.clone())).collect();
-        self.look_again(&Vec::from_iter(displaced.keys().copied())).await?;
-        displaced.retain(|db, _| !self.owners.contains_key(db));
-        self.steps.lock().extend(displaced.values().map(|it| match self.in_lake.get(&it.db) {
-            None => Step::new(&it.name, it.home, Action::Forget),
-            last => {
-                Step { discards_writes: true, ..Step::between(Action::Delete, it.home, None, last) }
-            }
-        }));
-        self.check_consent()?;
-        let displaced: Vec<_> = displaced.into_keys().collect();
-        if !self.is_preview {
-            self.lake.end(&displaced, |_| true).await?;
-        }
-        self.seen_to.extend(&displaced);
-        self.note_deleted(&displaced).await
-    }
-
-    /// A catalog that was put back may have given out a name that was in use. As everywhere, the
-    /// name then means the latest of those databases, so the others end.
-    pub(super) fn find_namesakes(&mut self, mut held: Vec<(GroupId, &DatabaseInfo)>) -> Result<()> {
-        held.retain(|(group, it)| {
-            let has_ended = self.in_lake.get(&it.db).is_some_and(Database::is_deleted);
-            let is_home = self.owners.get(&it.db).is_some_and(|owner| owner.1 == *group);
-            is_home && !it.is_hidden && !has_ended && !self.is_deleted(it.db)
-        });
-        held.sort_by(|(_, a), (_, b)| (&a.name, a.db).cmp(&(&b.name, b.db)));
-        for all in held.chunk_by(|a, b| a.1.name == b.1.name).filter(|all| all.len() > 1) {
-            self.steps.lock().extend(all[..all.len() - 1].iter().map(|(group, it)| Step {
-                discards_writes: true,
-                ..Step::between(Action::Delete, *group, Some(it), self.in_lake.get(&it.db))
-            }));
-            self.namesakes.push(all.iter().map(|(group, it)| (*group, (*it).clone())).collect());
-        }
-        self.check_consent()
-    }
-
-    /// Comes once every group ships again, so that all their rows reach the lake's past.
-    pub(super) async fn end_namesakes(&self) -> Result<()> {
-        for ((home, latest), earlier) in self.namesakes.iter().filter_map(|all| all.split_last()) {
-            for (group, info) in earlier {
-                self.control().displace(*group, info).await?;
-            }
-            self.control().relearn_databases(*home, &[latest]).await?;
-        }
-        Ok(())
-    }
-
-    async fn note_deleted(&mut self, databases: &[DbId]) -> Result<()> {
+    pub(super) async fn note_deleted(&mut self, databases: &[DbId]) -> Result<()> {
         self.deleted.extend(databases);
         for db in databases {
             self.listings.get_mut(db).into_iter().for_each(Listing::delete);

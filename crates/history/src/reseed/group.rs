@@ -124,6 +124,7 @@ impl Reseeding {
         self.steps.lock().push(Step { discards_writes, ..step });
         self.check_consent()?;
         if self.is_preview {
+            self.deleted.extend(self.deleted_in_catalog(database).await);
             return Ok(());
         }
         let (link, target) = (database.last.link(), route.group);
@@ -133,6 +134,7 @@ impl Reseeding {
             .max(held.map(|it| it.position.epoch).unwrap_or_default())
             .outranking();
         self.control().mend(target, Mend::Fix(vec![Fix::Drop(DbId::CATALOG, None)])).await?;
+        self.between_steps()?;
         let tokens_revoked_before = Timestamp(0);
         self.history
             .recover(vec![Recovery { database, target, epoch, tokens_revoked_before }])
@@ -140,6 +142,7 @@ impl Reseeding {
             .check(
                 "Nothing else can be reseeded without it: remove the cause and run this again",
             )?;
+        self.between_steps()?;
         let kept = self.continuing(target, vec![(DbId::CATALOG, link)]).await?;
         self.rejoin(target, kept).await
     }
@@ -229,12 +232,14 @@ impl Reseeding {
             fixes.push(Fix::Drop(copy.db, None));
         }
         self.drop_copies(group, fixes).await?;
+        self.between_steps()?;
         self.end_deleted(group, &deleted_here).await?;
         self.compare_all(route, held).await?;
+        self.between_steps()?;
 
         if status.registered {
             let is_its_own = |it: &&Database| {
-                // One that the catalog lacks may have lost its name, which is seen to later.
+                // One that the catalog lacks is waiting for its name.
                 self.listings.contains_key(&it.db)
                     && self.is_wanted(it)
                     && self.target_of(it) == group
@@ -454,6 +459,7 @@ impl Reseeding {
             self.steps.lock().extend(steps);
             if !records.is_empty() {
                 self.lake.add_records(&records).await?;
+                self.between_steps()?;
                 let fixes = records.iter().map(|record| Fix::Reseeded(record.db, record.link()));
                 let (mut fixes, mut left) = (Vec::from_iter(fixes), Vec::new());
                 // That ends a seal. So those go to the dead, and a write-off recovers these rows.
@@ -524,11 +530,13 @@ impl Reseeding {
             return Ok(());
         }
         skip_lost_records(&self.lake, &mut recoveries, false, |it| it.group).await?;
+        self.between_steps()?;
         self.in_lake.extend(recoveries.iter().map(|it| (it.database.db, it.database.clone())));
         let mut homes: Vec<_> =
             recoveries.iter().map(|it| (it.database.db, it.target, it.epoch)).collect();
         self.recovered.extend(homes.iter().map(|(db, group, _)| (*db, *group)));
         self.unrecovered.append(self.history.recover(recoveries).await?);
+        self.between_steps()?;
         homes.retain(|home| !self.unrecovered.has(home.0));
         self.control().forget_lost(&[], &[], &homes).await
     }

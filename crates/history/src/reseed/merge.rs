@@ -100,7 +100,7 @@ impl Reseeding {
             self.unrecovered.add_one(DbId::CATALOG, "the catalog's earlier copy", error);
         }
         self.merging = merging;
-        Ok(())
+        self.control().follow_python_choices().await
     }
 
     async fn merge_saved(&mut self, merging: &mut Merging) -> Result<()> {
@@ -131,7 +131,7 @@ impl Reseeding {
         let replaced = self.lake.replaced_states(DbId::CATALOG, &merged).await?;
         for (reseeded_at, catalog) in replaced.into_iter().rev() {
             let work = move |shared: &Shared| {
-                let (file, mut left) = (rebuild(shared, catalog)?, Merging::default());
+                let (file, mut left) = (rebuild(shared, catalog, is_merged)?, Merging::default());
                 each_batch(&file, |batch| wait(merge(&shared.control, batch, &mut left)))?;
                 Ok(left)
             };
@@ -177,23 +177,44 @@ impl Reseeding {
     /// The catalog's records and a database's reach the lake apart, so neither catalog may list it.
     pub(super) async fn list_the_lakes_deleted(&self) -> Result<()> {
         let is_unlisted = |it: &&Database| it.is_deleted() && !self.listings.contains_key(&it.db);
-        let deleted = self.in_lake.values().filter(is_unlisted).map(|it| DeletedDatabase {
-            db: it.db,
-            name: it.name.clone(),
-            app: it.app,
-            home: it.group,
-            is_hidden: it.first_lsn.is_none(),
-            deleted_at: it.last.time,
-        });
+        let deleted = self.in_lake.values().filter(is_unlisted).map(as_deleted);
         self.control().list_deleted(&Vec::from_iter(deleted)).await
+    }
+
+    /// For a preview, the databases that the lake's catalog has deleted. It does without them if that copy
+    /// can't be read, as the run itself then says why.
+    pub(super) async fn deleted_in_catalog(&self, catalog: Database) -> Vec<DbId> {
+        let read = move |shared: &Shared| {
+            let (file, mut all) = (rebuild(shared, catalog, |it| it == "databases")?, Vec::new());
+            let sql = "SELECT id FROM databases WHERE state IN ('deleting', 'deleted')";
+            in_pages(&file.connection, sql, id_in, |page| {
+                all.extend(page);
+                Ok(())
+            })?;
+            Ok(all)
+        };
+        self.history.on_thread(read).await.unwrap_or_default()
     }
 }
 
-fn rebuild(shared: &Shared, catalog: Database) -> Result<OpenFile> {
+pub(super) fn as_deleted(it: &Database) -> DeletedDatabase {
+    DeletedDatabase {
+        db: it.db,
+        name: it.name.clone(),
+        app: it.app,
+        home: it.group,
+        is_hidden: it.first_lsn.is_none(),
+        deleted_at: it.last.time,
+    }
+}
+
+fn is_merged(table: &str) -> bool {
+    matches!(rule_of(table), Some(Rule::Merged | Rule::Added { .. }))
+}
+
+fn rebuild(shared: &Shared, catalog: Database, is_read: fn(&str) -> bool) -> Result<OpenFile> {
     let mut copy = Copy::new(shared, Arc::new(catalog))?;
-    copy.load(shared, |_, table| {
-        matches!(rule_of(&table.name), Some(Rule::Merged | Rule::Added { .. }))
-    })?;
+    copy.load(shared, |_, table| is_read(&table.name))?;
     OpenFile::new(shared, &copy.store)
 }
 

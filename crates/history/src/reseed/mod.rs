@@ -1,9 +1,10 @@
-//! `POST /v1/lake/reseed` with `{"preview"?: true, "yes"?: true}`, which needs an admin's token.
+//! `POST /v1/lake/reseed` with `{"preview"?: true, "yes"?: true, "only"?: [ID]}`, which needs an admin's token.
 //!
 //! Joins histories that have parted. A lake that is behind first jumps past every snapshot that can
 //! have been given out. Then each group that is out of step is stopped, compared with the lake, and
 //! started again, the catalog first. Where both sides have a database the home's rows win, and where
-//! only the lake has it, it is recovered. Every step is safe to repeat.
+//! only the lake has it, it is recovered. Every step is safe to repeat, and a run finishes whatever an
+//! earlier one has left: see [`plan`].
 //!
 //! The group that the catalog names for a database stays stopped until that has been rebuilt. A
 //! delete would otherwise find nothing there, and free a name that is about to be served again.
@@ -15,25 +16,32 @@ mod dead;
 mod deletes;
 mod group;
 pub mod home;
+mod homeless;
 mod keys;
 mod merge;
+mod names;
 mod outranked;
+mod plan;
 mod rollouts;
 pub mod rows;
 pub mod skip;
+mod step;
 mod turns;
 mod unrebuilt;
 
 use crate::History;
+use crate::interruptions::between_steps;
 use crate::recover::Unrecovered;
 use axum::Json;
 use axum::extract::State;
 use parking_lot::Mutex;
+use plan::{Owed, Plan};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
+use step::{Action, Consent, Step};
 use tidewater_control::{Body, Control, Listing, several_at_once};
 use tidewater_lake::{Database, Lake, manifest::Group};
 use tidewater_model::home::{DatabaseInfo, GroupReply, GroupRoute, GroupStatus};
@@ -54,7 +62,7 @@ const MOST_COUNTED: usize = 1024;
 /// How many databases' records may be in memory, for all groups together.
 const MOST_RECORDS: usize = 512;
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Options {
     #[serde(default)]
@@ -63,6 +71,8 @@ pub(crate) struct Options {
     /// a `head` deleted that is all alone, or the catalog founded again.
     #[serde(default)]
     yes: bool,
+    /// Limits `yes` to discarding the writes of these databases, which a preview has named.
+    only: Option<BTreeSet<DbId>>,
 }
 
 #[derive(Serialize)]
@@ -75,40 +85,10 @@ pub(crate) struct Report {
     databases: Vec<Step>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-#[serde(rename_all = "snake_case")]
-enum Action {
-    /// The lake's rows become the home's.
-    Reseed,
-    /// It is rebuilt from the lake.
-    Recover,
-    /// This group's copy goes, as the database has moved on from it.
-    DropCopy,
-    /// One side has deleted it, and so the other does too.
-    Delete,
-    /// Neither side has it any more, so its name is freed.
-    Forget,
-}
-
-/// What is done with one database, and what each side had.
-#[derive(Debug, Serialize)]
-struct Step {
-    name: String,
-    group: GroupId,
-    action: Action,
-    home_position: Option<String>,
-    lake_position: Option<String>,
-    lake_time: Option<String>,
-    rows_deleted: Option<u64>,
-    rows_inserted: Option<u64>,
-    /// A copy goes that has writes which may be nowhere else. No other step loses anything for good.
-    discards_writes: bool,
-}
-
 struct Reseeding {
     history: History,
     is_preview: bool,
-    may_discard: bool,
+    consent: Consent,
     most_counted: usize,
     was_behind: bool,
     /// In a preview, this reads the store even if the lake has stopped.
@@ -139,8 +119,8 @@ struct Reseeding {
     waiting: Vec<(GroupId, BTreeMap<DbId, Timestamp>)>,
     /// Groups that have been told to rejoin, and have yet to be seen in step with the lake.
     rejoining: Vec<GroupId>,
-    /// For each name that several served databases have, those and their groups, oldest first.
-    namesakes: Vec<Vec<(GroupId, DatabaseInfo)>>,
+    naming: names::Naming,
+    plan: Plan,
     merging: merge::Merging,
     steps: Mutex<Vec<Step>>,
     unrecovered: Unrecovered,
@@ -150,24 +130,27 @@ pub(crate) async fn post(
     State(history): State<History>,
     Body(options): Body<Options>,
 ) -> Result<Json<Report>> {
+    run(history, options).await.map(Json)
+}
+
+async fn run(history: History, options: Options) -> Result<Report> {
     if !options.preview && !options.yes {
         check_nothing_is_discarded(history.clone()).await?;
     }
     let mut has_begun = false;
-    reseed(history, options, MOST_COUNTED, &mut has_begun).await.map(Json).map_err(|error| {
-        match error.code {
-            code if !has_begun || code == Code::OutcomeUnknown => error,
-            _ => Code::OutcomeUnknown.error(format!(
-                "the reseed has begun, and must be run again to its end: {}",
-                error.message
-            )),
-        }
+    reseed(history, options, MOST_COUNTED, &mut has_begun).await.map_err(|error| match error.code {
+        code if !has_begun || code == Code::OutcomeUnknown => error,
+        _ => Code::OutcomeUnknown.error(format!(
+            "the reseed has begun, and must be run again to its end: {}",
+            error.message
+        )),
     })
 }
 
 /// Refuses before any group has been stopped. The run itself stops at a step that no preview sees.
 async fn check_nothing_is_discarded(history: History) -> Result<()> {
-    let plan = reseed(history, Options { preview: true, yes: false }, 0, &mut false).await;
+    let plan =
+        reseed(history, Options { preview: true, ..Options::default() }, 0, &mut false).await;
     match plan.iter().flat_map(|plan| &plan.databases).find(|step| step.discards_writes) {
         None => Ok(()),
         Some(step) => Err(Code::Conflict.error(format!("nothing was changed, {}", step.warning()))),
@@ -177,7 +160,7 @@ async fn check_nothing_is_discarded(history: History) -> Result<()> {
 /// Sets `has_begun` once it may have changed something, so that no failure passes for a refusal.
 async fn reseed(
     history: History,
-    Options { preview, yes }: Options,
+    Options { preview, yes, only }: Options,
     most_counted: usize,
     has_begun: &mut bool,
 ) -> Result<Report> {
@@ -191,7 +174,10 @@ async fn reseed(
         lake: if preview { stored.clone() } else { lake.clone() },
         history,
         is_preview: preview,
-        may_discard: yes,
+        consent: match only {
+            None if yes => Consent::Any,
+            only => Consent::Only(only.filter(|_| yes).unwrap_or_default()),
+        },
         most_counted,
         was_behind,
         room: Arc::new(Semaphore::new(MOST_RECORDS)),
@@ -208,7 +194,8 @@ async fn reseed(
         recovered: BTreeMap::new(),
         waiting: Vec::new(),
         rejoining: Vec::new(),
-        namesakes: Vec::new(),
+        naming: names::Naming::default(),
+        plan: if preview { Plan::default() } else { Plan::open(&lake).await? },
         merging: merge::Merging::default(),
         steps: Mutex::default(),
         unrecovered: Unrecovered::default(),
@@ -221,6 +208,9 @@ async fn reseed(
     let was_behind = was_behind || is_replacement;
     run.was_behind = was_behind;
     run.check_no_clash(&stored, &fenced, &groups[1..]).await?;
+    if is_catalog_new || was_behind {
+        run.plan.owe(Owed::SkipGenerations).await?;
+    }
     if was_behind && !preview {
         *has_begun = true;
         let homes = groups.iter().map(|it| it.0.group).filter(|id| *id != GroupId::CATALOG);
@@ -229,6 +219,7 @@ async fn reseed(
             true => lake.resume_in_place_of_the_lost(&homes).await?,
             false => lake.resume(&homes).await?,
         }
+        between_steps()?;
     }
     let (catalog, _) = groups.remove(0);
     if is_catalog_new {
@@ -238,14 +229,19 @@ async fn reseed(
     if run.is_troubled(catalog.group, &status).await? {
         troubled.push(describe(&catalog, &status));
         *has_begun = !preview;
+        run.plan.owe(Owed::SkipGenerations).await?;
         run.reseed_catalog(&catalog, &status).await?;
     }
     if !preview {
+        *has_begun = true;
+        between_steps()?;
         // The lake's copy of it may be of an earlier version of Tidewater.
         run.control().prepare_catalog().await?;
         run.merge_catalogs().await?;
-        if is_catalog_new || !troubled.is_empty() {
+        between_steps()?;
+        if run.plan.owes(Owed::SkipGenerations) {
             tidewater_sync::skip_lost_generations(run.control().router()).await?;
+            run.plan.strike_out(Owed::SkipGenerations).await?;
         }
     }
     // Only a catalog that is in step can say which groups are missing from every disk.
@@ -262,13 +258,16 @@ async fn reseed(
         run.open_losses(&Vec::from_iter(emptied.iter().copied())).await?;
         groups = run.find_groups(&fenced, (!preview).then_some(&emptied)).await?.split_off(1);
     }
+    run.between_steps()?;
     run.find_strays().await?;
     run.find_dissolved().await?;
     let cause = "is known only to the lake, and its databases are rebuilt in other groups";
     troubled.extend(run.strays.iter().map(|id| json!({"id": id, "region": "", "cause": cause})));
     run.survey(&groups).await?;
     if !preview {
+        between_steps()?;
         run.finish_merging().await?;
+        between_steps()?;
     }
     let routes = groups.iter().map(|(route, _)| route).collect();
     let reseeded = run.reseed_the_troubled(routes, &mut troubled).await?;
@@ -277,19 +276,13 @@ async fn reseed(
         let lost = lost.filter(|it| !run.seen_to.contains(&it.db)).cloned().collect();
         run.recover(lost).await?;
     }
+    run.between_steps()?;
     run.see_to_the_homeless(&reseeded).await?;
+    run.between_steps()?;
     run.rejoin_the_waiting().await?;
-    if !preview && !reseeded.is_empty() {
-        run.mend_what_moved_meanwhile(&groups).await?;
-    }
     if !preview {
-        run.finish_deletes().await?;
-        run.end_namesakes().await?;
-        run.control().review_floors().await?;
-        run.end_strays().await?;
-        run.control().list_ended_groups(&fenced).await?;
-        run.end_groups_again().await?;
-        run.unrecovered.check("Remove the cause and run this again")?;
+        groups.retain(|(route, _)| !run.retired.contains(&route.group));
+        run.finish(&groups, &fenced).await?;
     }
     Ok(Report {
         preview,
@@ -297,7 +290,7 @@ async fn reseed(
         last_snapshot_held: head.snapshot,
         snapshot: if preview { head.snapshot } else { lake.head().await?.snapshot },
         groups: troubled,
-        databases: run.steps.into_inner(),
+        databases: step::as_reported(run.steps.into_inner()),
     })
 }
 
@@ -325,6 +318,39 @@ fn describe(route: &GroupRoute, status: &GroupStatus) -> Value {
 impl Reseeding {
     fn control(&self) -> &Control {
         &self.history.0.control
+    }
+
+    #[track_caller]
+    fn between_steps(&self) -> Result<()> {
+        if self.is_preview { Ok(()) } else { between_steps() }
+    }
+
+    /// The steps that come once every group has had its turn. None of `groups` has retired.
+    async fn finish(
+        &mut self,
+        groups: &[(GroupRoute, GroupStatus)],
+        fenced: &BTreeSet<GroupId>,
+    ) -> Result<()> {
+        between_steps()?;
+        if self.plan.owes(Owed::CompareAgain) {
+            self.mend_what_moved_meanwhile(groups).await?;
+            self.plan.strike_out(Owed::CompareAgain).await?;
+        }
+        between_steps()?;
+        self.finish_naming(groups).await?;
+        between_steps()?;
+        self.finish_deletes().await?;
+        between_steps()?;
+        let ended = self.in_lake.values().filter(|it| self.has_ended_anywhere(it.db));
+        skip::note_last_lsns(self.control(), ended, self.lake.now()).await?;
+        self.control().review_floors().await?;
+        self.end_strays().await?;
+        between_steps()?;
+        self.control().list_ended_groups(fenced).await?;
+        between_steps()?;
+        self.end_groups_again().await?;
+        std::mem::take(&mut self.plan).close().await?;
+        self.unrecovered.check("Remove the cause and run this again")
     }
 
     /// A group's status, with the rift that the lake would find in its next shipment. One that is
@@ -374,8 +400,6 @@ impl Reseeding {
         &mut self,
         groups: &[(GroupRoute, GroupStatus)],
     ) -> Result<()> {
-        let mut groups = groups.to_vec();
-        groups.retain(|(route, _)| !self.retired.contains(&route.group));
         let ids: Vec<_> = groups.iter().map(|(route, _)| route.group).collect();
         self.was_behind = false;
         for _ in 0..MOST_ROUNDS {
@@ -383,8 +407,8 @@ impl Reseeding {
             if parted.is_empty() {
                 return Ok(());
             }
-            (self.owners, self.seen_to, self.namesakes) = Default::default();
-            self.survey(&groups).await?;
+            (self.owners, self.seen_to) = Default::default();
+            self.survey(groups).await?;
             let routes = groups.iter().map(|(route, _)| route);
             self.reseed_all(routes.filter(|it| parted.contains(&it.group)).collect()).await?;
             self.see_to_the_homeless(&parted).await?;
@@ -430,7 +454,7 @@ impl Reseeding {
     /// Fails, before a step is taken, if that needs consent which was not given.
     fn check_consent(&self) -> Result<()> {
         let steps = self.steps.lock();
-        match steps.iter().find(|it| it.discards_writes && !self.may_discard && !self.is_preview) {
+        match steps.iter().find(|it| !self.consent.covers(it) && !self.is_preview) {
             None => Ok(()),
             Some(step) => Err(Code::OutcomeUnknown
                 .error(format!("the reseed has stopped part of the way, {}", step.warning()))),
@@ -468,6 +492,10 @@ impl Reseeding {
             Err(_) if self.is_preview => BTreeMap::new(),
             listings => listings?,
         };
+        if self.is_preview {
+            // These include what the lake's catalog has deleted, if that is to replace the edges'.
+            self.note_deleted(&Vec::from_iter(self.deleted.iter().copied())).await?;
+        }
         holdings.iter().for_each(|(route, held)| self.note_outranked(route.group, held));
         self.list_with_the_dead().await?;
         if relearn {
@@ -479,12 +507,12 @@ impl Reseeding {
         }
         self.relearn_deletes().await?;
         self.relearn_erasures(holdings.iter().flat_map(|it| &it.1).collect()).await?;
-        self.free_names(holdings.iter().flat_map(|it| &it.1).collect()).await?;
         let held = holdings.iter().flat_map(|(at, held)| held.iter().map(|it| (at.group, it)));
-        self.find_namesakes(held.collect())?;
+        self.settle_names(held.collect()).await?;
         if !relearn {
             return Ok(());
         }
+        between_steps()?;
         control.relearn_groups(&routes).await?;
         for (route, held) in holdings {
             let is_news = |it: &&DatabaseInfo| {
@@ -494,6 +522,7 @@ impl Reseeding {
                     && !it.is_hidden
                     && !is_ended
                     && !self.is_erased(it.db)
+                    && !self.naming.displaces(it.db)
             };
             control
                 .relearn_databases(route.group, &held.iter().filter(is_news).collect::<Vec<_>>())
@@ -537,9 +566,8 @@ impl Reseeding {
         let mut unlisted = BTreeMap::<_, Vec<_>>::new();
         for it in self.homeless().filter(|it| self.is_wanted(it)) {
             if !self.listings.get(&it.db).is_some_and(Listing::is_wanted) {
-                let (db, name, app, position) = (it.db, it.name.clone(), it.app, it.position());
-                let info = DatabaseInfo { db, name, app, position, ..DatabaseInfo::default() };
-                unlisted.entry(it.group).or_default().push(info);
+                let (group, info) = names::homed(it);
+                unlisted.entry(group).or_default().push(info);
             }
         }
         for (group, databases) in &unlisted {
@@ -610,61 +638,6 @@ impl Reseeding {
         Ok(!self.retired.contains(&group) && lost.iter().any(|db| !self.owners.contains_key(db)))
     }
 
-    async fn see_to_the_homeless(&mut self, reseeded: &[GroupId]) -> Result<()> {
-        self.wait_for_the_rejoining().await?;
-        let unheld = |it: &&Listing| {
-            it.is_live() && !self.owners.contains_key(&it.db) && !self.in_lake.contains_key(&it.db)
-        };
-        let unheld: Vec<_> = self.listings.values().filter(unheld).map(|it| it.db).collect();
-        let homeless: Vec<_> =
-            self.homeless().map(|it| it.db).filter(|db| !self.seen_to.contains(db)).collect();
-        self.look_again(&[&homeless[..], &unheld].concat()).await?;
-        if !self.is_preview && homeless.len() + unheld.len() > 0 {
-            self.listings = self.control().listings().await?;
-        }
-        // A group that is in step ships the end of its own databases, and a write-off sees to those
-        // of a group that is dead.
-        let is_doubtful = |group| reseeded.contains(&group) || !self.routes.contains_key(&group);
-        let is_dead = |it: &Listing| it.is_wanted() && self.is_dead(it.home);
-        let left = self.homeless().filter(|it| !self.seen_to.contains(&it.db));
-        let left = left.filter(|it| !self.listings.get(&it.db).is_some_and(is_dead));
-        let names = self.taken_names();
-        let (wanted, ended): (Vec<_>, Vec<_>) = left.cloned().partition(|it| {
-            let has_a_name = self.listings.contains_key(&it.db) || !names.contains(&*it.name);
-            self.is_wanted(it) && has_a_name
-        });
-        let (mut ended, others): (Vec<_>, Vec<_>) =
-            ended.into_iter().partition(|it| is_doubtful(it.group));
-        ended.extend(self.never_to_end(others).await?);
-        self.steps.lock().extend(ended.iter().map(|it| Step {
-            discards_writes: self.is_wanted(it),
-            ..Step::between(Action::Delete, it.group, None, Some(it))
-        }));
-        self.check_consent()?;
-        let is_lost = |it: &&Listing| {
-            it.is_live()
-                && is_doubtful(it.home)
-                && !is_dead(it)
-                && !self.owners.contains_key(&it.db)
-        };
-        let lost: Vec<_> =
-            unheld.iter().filter_map(|db| self.listings.get(db)).filter(is_lost).collect();
-        self.steps
-            .lock()
-            .extend(lost.iter().map(|it| Step::new(&it.name, it.home, Action::Forget)));
-        if !self.is_preview {
-            let lost: Vec<_> = lost.iter().map(|it| it.db).collect();
-            self.lake.end(&ended.iter().map(|it| it.db).collect::<Vec<_>>(), |_| true).await?;
-            self.control().forget_lost(&[], &lost, &[]).await?;
-        }
-        if !self.is_preview {
-            let targets = BTreeSet::from_iter(wanted.iter().map(|it| self.target_of(it)));
-            let catching_up = targets.into_iter().map(|group| self.control().catch_up(group));
-            several_at_once(catching_up.collect()).await?;
-        }
-        self.recover(wanted).await
-    }
-
     /// A lake that was put back may have forgotten that groups were retired or written off.
     async fn end_groups_again(&self) -> Result<()> {
         let (head, unfinished) =
@@ -681,14 +654,6 @@ impl Reseeding {
         database.first_lsn.is_some() && !self.is_deleted(database.db)
     }
 
-    /// The names that the catalog has given to databases which neither side has deleted.
-    fn taken_names(&self) -> BTreeSet<&str> {
-        let is_alive = |it: &&Listing| {
-            !it.is_deleted() && !self.in_lake.get(&it.db).is_some_and(Database::is_deleted)
-        };
-        self.listings.values().filter(is_alive).map(|it| &*it.name).collect()
-    }
-
     fn note(
         &self,
         action: Action,
@@ -697,46 +662,5 @@ impl Reseeding {
         lake: Option<&Database>,
     ) {
         self.steps.lock().push(Step::between(action, group, home, lake));
-    }
-}
-
-impl Step {
-    fn warning(&self) -> String {
-        format!(
-            "as a copy of {} would go that has writes which may be nowhere else: to accept that, run \
-             it again with --yes, or with \"yes\": true over HTTP",
-            self.name
-        )
-    }
-
-    fn new(name: &str, group: GroupId, action: Action) -> Self {
-        let (home_position, lake_position, lake_time, rows_deleted, rows_inserted) =
-            Default::default();
-        Self {
-            name: name.into(),
-            group,
-            action,
-            home_position,
-            lake_position,
-            lake_time,
-            rows_deleted,
-            rows_inserted,
-            discards_writes: false,
-        }
-    }
-
-    fn between(
-        action: Action,
-        group: GroupId,
-        home: Option<&DatabaseInfo>,
-        lake: Option<&Database>,
-    ) -> Self {
-        let name = home.map(|it| &it.name).or(lake.map(|it| &it.name));
-        Self {
-            home_position: home.map(|it| it.position.to_string()),
-            lake_position: lake.map(|it| it.position().to_string()),
-            lake_time: lake.map(|it| it.last.time.to_string()),
-            ..Self::new(name.map_or("", String::as_str), group, action)
-        }
     }
 }

@@ -11,7 +11,7 @@ use tidewater_model::mend::Mend;
 use tidewater_model::{Epoch, GroupId, Result};
 
 /// What a delete outranks every copy with.
-const ENDED: Epoch = Epoch(u32::MAX);
+pub(super) const ENDED: Epoch = Epoch(u32::MAX);
 
 impl Reseeding {
     /// Notes those of a group's copies of which another group, the lake or the catalog knows better.

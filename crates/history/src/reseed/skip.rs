@@ -4,6 +4,7 @@
 
 use crate::recover::Recovery;
 use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_control::Control;
 use tidewater_lake::{Database, Lake, manifest::Head};
 use tidewater_model::home::DatabaseInfo;
 use tidewater_model::record::{Cause, Event, Record, Reseed};
@@ -18,6 +19,21 @@ const BATCHES_AT_ONCE: usize = 8;
 pub(super) fn lsn_past(lsn: Lsn, then: Timestamp, now: Timestamp) -> Lsn {
     let reach = lsn.0 + (now.since(then).as_secs() + 1) * MOST_RECORDS_A_SECOND;
     Lsn(reach.next_multiple_of(MOST_RECORDS_A_SECOND))
+}
+
+/// Tells the catalog how far these databases, which end, may have come. It assumes one LSN for each
+/// microsecond of a database's life, but one that has skipped LSNs may be past that.
+pub(crate) async fn note_last_lsns(
+    control: &Control,
+    ended: impl Iterator<Item = &Database>,
+    now: Timestamp,
+) -> Result<()> {
+    let last = |it: &Database| match it.is_deleted() {
+        true => (it.db, it.position().lsn),
+        false => (it.db, lsn_past(it.position().lsn, it.last.time, now)),
+    };
+    let high = ended.filter(|it| it.position().lsn.0 >= MOST_RECORDS_A_SECOND);
+    control.bound_last_lsns(&Vec::from_iter(high.map(last))).await
 }
 
 /// Brings each recovery's state up to the record that skips. Until it is adopted, the lake has

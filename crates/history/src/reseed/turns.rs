@@ -5,6 +5,7 @@
 //! together, each with its share of what the survey found. Those that have one go in order.
 
 use super::group::Stopped;
+use super::plan::Owed;
 use super::{Reseeding, describe};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -93,6 +94,7 @@ impl Reseeding {
 
     async fn reseed_together(&mut self, mut due: Vec<Due<'_>>) -> Result<()> {
         while !due.is_empty() {
+            self.plan.owe(Owed::CompareAgain).await?;
             let unretired = due.iter().take_while(|it| !self.retired.contains(&it.0.group));
             let rest = due.split_off(unretired.count());
             if due.is_empty() {
@@ -119,6 +121,7 @@ impl Reseeding {
     async fn take_turns<'a>(&mut self, due: Vec<Due<'a>>) -> Result<Vec<Due<'a>>> {
         let stops = due.iter().map(|(route, status)| self.stop(route, status));
         let stopped = several_at_once(stops.collect()).await?;
+        self.between_steps()?;
         let mut concerns = self.concerns(due.iter().map(|it| it.0.group));
         let (mut claimed, mut turns, mut later) = (BTreeSet::new(), Vec::new(), Vec::new());
         for ((route, status), stopped) in due.into_iter().zip(stopped) {
@@ -164,7 +167,7 @@ impl Reseeding {
         Self {
             history: self.history.clone(),
             is_preview: self.is_preview,
-            may_discard: self.may_discard,
+            consent: self.consent.clone(),
             most_counted: self.most_counted,
             was_behind: self.was_behind,
             lake: self.lake.clone(),
@@ -185,7 +188,8 @@ impl Reseeding {
             steps: Mutex::default(),
             // No turn needs these.
             outranked: BTreeMap::new(),
-            namesakes: Vec::new(),
+            naming: Default::default(),
+            plan: Default::default(),
             merging: Default::default(),
         }
     }

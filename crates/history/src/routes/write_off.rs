@@ -11,9 +11,10 @@
 //! else is done until then, unless the operator says that their machines are off.
 
 use crate::History;
+use crate::interruptions::between_steps;
 use crate::recover::{Recovery, Unrecovered};
 use crate::reseed::afresh::first_record;
-use crate::reseed::skip::{skip_after_seals, skip_lost_records};
+use crate::reseed::skip::{note_last_lsns, skip_after_seals, skip_lost_records};
 use axum::Json;
 use axum::extract::State;
 use futures::future::join_all;
@@ -40,7 +41,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(45);
 pub(super) struct Options {
     #[serde(default)]
     recover_to: Vec<String>,
-    /// Consent to delete the databases, if there is nowhere to recover them to.
+    /// Consent to delete the databases, if there is nowhere to recover them to or they can't be rebuilt.
     #[serde(default)]
     yes: bool,
     #[serde(default)]
@@ -71,7 +72,12 @@ pub(super) async fn post(
                 error.message
             )),
         };
-        write_off(&history, &lost, &recover_to, switched_off).await.map_err(unfinished)?;
+        write_off(
+            WriteOff { history: &history, lost: &lost, recover_to: &recover_to, may_delete: yes },
+            switched_off,
+        )
+        .await
+        .map_err(unfinished)?;
     }
     let (at, groups) =
         control.last_write_off().await?.unwrap_or((history.0.lake.now(), Vec::new()));
@@ -102,23 +108,23 @@ pub(super) async fn post(
     })))
 }
 
-async fn write_off(
-    history: &History,
-    lost: &[GroupId],
-    recover_to: &[String],
-    is_switched_off: bool,
-) -> Result<()> {
+async fn write_off(write_off: WriteOff<'_>, is_switched_off: bool) -> Result<()> {
+    let WriteOff { history, lost, .. } = write_off;
     let control = &history.0.control;
+    between_steps()?;
     let mut off = added_last(history, lost).await?;
     off.retain(|_| is_switched_off);
     let running = control.take_word_on_machines(lost, &off).await?;
     // The catalog hears first, as it is what shows that a write-off is unfinished.
     control.fence_lost(lost).await?;
+    between_steps()?;
     history.0.lake.tell(lost, GroupNews::WriteOff).await?;
+    between_steps()?;
     outwait_leases(history, &running, is_switched_off).await?;
     // The write-off's time must be after every record that the lake has of them.
     control.fence_lost(lost).await?;
-    WriteOff { history, lost, recover_to }.run().await
+    between_steps()?;
+    write_off.run().await
 }
 
 /// Those of the last call that added any to this write-off. An operator's word covers no others.
@@ -164,6 +170,7 @@ struct WriteOff<'a> {
     history: &'a History,
     lost: &'a [GroupId],
     recover_to: &'a [String],
+    may_delete: bool,
 }
 
 /// A database as the catalog and the lake have it, and the time after which writes may be lost.
@@ -177,6 +184,14 @@ struct Candidate {
     source: Option<GroupId>,
 }
 
+impl Candidate {
+    /// Whether users have had it whole, and the lake has only a part of the import or fork that made it.
+    fn is_partial(&self) -> bool {
+        let is_part = |it: &Database| !it.is_deleted() && it.first_lsn.is_none();
+        self.is_lost && self.listing.is_wanted() && self.database.as_ref().is_some_and(is_part)
+    }
+}
+
 impl WriteOff<'_> {
     async fn run(&self) -> Result<()> {
         let (control, lake, lost) = (&self.history.0.control, &self.history.0.lake, self.lost);
@@ -184,6 +199,7 @@ impl WriteOff<'_> {
         let stranded = control.stranded(lost).await?.into_iter();
         several_at_once(stranded.map(|(source, sealed)| self.unseal(source, sealed)).collect())
             .await?;
+        between_steps()?;
         let mut unrecovered = Unrecovered::default();
         for page in self.candidates().await?.chunks(PAGE) {
             let is_recovered = |it: &&Candidate| {
@@ -193,7 +209,12 @@ impl WriteOff<'_> {
                     && it.listing.is_wanted()
                     && it.database.as_ref().is_none_or(is_whole)
             };
-            let (recovered, others): (Vec<_>, Vec<_>) = page.iter().partition(is_recovered);
+            let (recovered, mut others): (Vec<_>, Vec<_>) = page.iter().partition(is_recovered);
+            for it in others.extract_if(.., |it| it.is_partial() && !self.may_delete) {
+                let cause = "only a part of it had reached the lake, so it must be deleted, and then \
+                             forked or imported again";
+                unrecovered.add_one(it.listing.db, &it.listing.name, Code::NotFound.error(cause));
+            }
             unrecovered.append(self.recover(&recovered).await?);
             self.end(&others).await?;
         }
@@ -203,7 +224,9 @@ impl WriteOff<'_> {
         )?;
         // Until the lake has an adoption, only the lost group's silence holds that database's reads.
         lake.settle_without(lost).await?;
+        between_steps()?;
         lake.tell(lost, GroupNews::Retire).await?;
+        between_steps()?;
         control.retire_lost(lost).await
     }
 
@@ -251,11 +274,12 @@ impl WriteOff<'_> {
                 (is_live && has_moved_in(it) && it.position().epoch.next() == listing.epoch)
                     .then_some((it.group, reseed.lost_after))
             });
+            let whole = database.as_ref().filter(|it| it.first_lsn.is_some());
             let (source, sealed_after) = left_by_a_reseed.unzip();
             Candidate {
                 is_lost: database.as_ref().is_none_or(|it| it.is_in(self.lost) || has_moved_in(it)),
                 listing,
-                lost_after: sealed_after.or(database.as_ref().map(held)).unwrap_or_default(),
+                lost_after: sealed_after.or(whole.map(held)).unwrap_or_default(),
                 database,
                 source,
             }
@@ -296,9 +320,11 @@ impl WriteOff<'_> {
         }
         let control = &self.history.0.control;
         let targets = self.deal(candidates).await?;
+        between_steps()?;
         let (mut recoveries, mut resumed, mut homes) = (Vec::new(), Vec::new(), Vec::new());
         let mut unrecovered = Unrecovered::default();
         let mut started = self.start_again(candidates, &mut unrecovered).await?;
+        between_steps()?;
         for Candidate { listing, database, source, .. } in candidates {
             let Some(database) = database.clone().or(started.remove(&listing.db)) else { continue };
             let target = targets[&listing.db];
@@ -312,9 +338,11 @@ impl WriteOff<'_> {
         let home =
             |it: &Database| *self.lost.iter().find(|id| **id == it.group).unwrap_or(&self.lost[0]);
         skip_lost_records(&self.history.0.lake, &mut recoveries, true, home).await?;
+        between_steps()?;
         // The reseed's record has skipped for these, and a repeat knows them by it.
         recoveries.append(&mut resumed);
         unrecovered.append(self.history.recover(recoveries).await?);
+        between_steps()?;
         homes.retain(|home| !unrecovered.has(home.0));
         control.forget_lost(self.lost, &[], &homes).await.map(|()| unrecovered)
     }
@@ -363,8 +391,11 @@ impl WriteOff<'_> {
         let named = ended.clone().filter(|it| it.listing.is_wanted());
         let losses: Vec<_> = named.map(|it| (it.listing.db, it.lost_after)).collect();
         control.note_losses(self.lost[0], Fate::Ended, &losses).await?;
+        note_last_lsns(control, alive(true), lake.now()).await?;
+        between_steps()?;
         let has_ended = |it: &Database| it.is_in(self.lost) || it.position() == doomed[&it.db];
         lake.end(&doomed.keys().copied().collect::<Vec<DbId>>(), has_ended).await?;
+        between_steps()?;
         control
             .forget_lost(self.lost, &ended.map(|it| it.listing.db).collect::<Vec<_>>(), &homes)
             .await
