@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tidewater_model::clock::Uncertainty;
-use tidewater_model::{Code, GroupId, NodeId, Result};
+use tidewater_model::{Code, GroupId, NodeId, Result, SnapshotId};
 
 pub(crate) const STORE_TIME: Duration = Duration::from_secs(3);
 
@@ -31,6 +31,8 @@ pub(crate) struct Checkup {
 /// The part of `GET /v1/lake` that bears on health.
 #[derive(Deserialize)]
 pub(crate) struct LakeHealth {
+    /// That of a `head` which the node has read since it was asked.
+    pub snapshot: SnapshotId,
     pub lag_seconds: f64,
     pub slowest_group: Option<GroupId>,
     pub damaged: Vec<String>,

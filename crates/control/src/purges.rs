@@ -2,20 +2,23 @@
 //! the catalog when a database's bytes have left both. Each step is safe to repeat, on any node.
 
 use crate::Control;
+use crate::checkup::LakeHealth;
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewater_catalog::{Sql, Timeouts, json};
-use tidewater_model::config::Role;
+use tidewater_model::config::{NodeConfig, Role};
 use tidewater_model::erasure::{Purge, Purged, Waves};
 use tidewater_model::home::{NodeCall, NodeStatus};
 use tidewater_model::updates::Since;
-use tidewater_model::{DbId, Result, SnapshotId, Timestamp};
+use tidewater_model::{DbId, NodeId, Result, SnapshotId, Timestamp};
 
 /// The first wave waits for this fraction of an erasure's time, at most.
 const PATIENCE_DIVISOR: u32 = 16;
 /// With less time than this, the edges' usual pace of checkpoints is too slow.
 const URGENT_TIME: Duration = Duration::from_secs(60 * 60);
+/// Each call to an edge names at least so many of the last finished erasures, in case it was put back.
+const LEAST_REPEATED: usize = 10_000;
 
 /// A place that an erased database's bytes must leave.
 #[derive(Clone, Copy)]
@@ -99,6 +102,30 @@ impl Control {
         self.catalog().write([of("UPDATE erasures SET waits_for = ?2")]).await.map(drop)
     }
 
+    /// Notes that these, of which the bucket had nothing by `snapshot`, have left the lake, once that holds of
+    /// every lake node's caches too. A node drops those as it reads such a `head`, and so must say that it has.
+    pub async fn note_left_the_lake(&self, databases: &[DbId], snapshot: SnapshotId) -> Result<()> {
+        if databases.is_empty() {
+            return Ok(());
+        }
+        let (layout, config) = (self.layout().await?, self.net().config());
+        let doubt = async |node: &NodeConfig| {
+            let Some(checkup) = self.checkup_of(node.id, &[]).await else {
+                return Some(silence_of(&node.name));
+            };
+            let health = checkup.lake.and_then(|it| serde_json::from_str(&it.ok()?).ok());
+            let has_read = health.is_some_and(|it: LakeHealth| it.snapshot >= snapshot);
+            let name = &node.name;
+            (!has_read)
+                .then(|| format!("{name} can't read the store, and may have cached its rows"))
+        };
+        let lakes = config.with_role(Role::Lake).filter(|it| !layout.is_dead(it.id));
+        match join_all(Vec::from_iter(lakes.map(&doubt))).await.into_iter().flatten().next() {
+            Some(why) => self.note_lake_waits_for(databases, &why).await,
+            None => self.note_left(Place::Lake, databases, true).await,
+        }
+    }
+
     /// The erased databases under whose names the audit trail has a restore, in order.
     pub async fn erased_after_restores(&self) -> Result<Vec<DbId>> {
         let sql = Sql::new(
@@ -117,7 +144,7 @@ impl Control {
 
     /// Asks each edge once. That goes on after the last of `databases` has left, since an edge may be
     /// put back, and must then wait to be rid of those that have `left` too. Each of those comes with
-    /// the snapshot that ended it, and is unfinished again while an edge may have its bytes.
+    /// the snapshot that ended it, latest first, and is unfinished again while an edge may have its bytes.
     pub async fn purge_edges(
         &self,
         purge: &mut EdgePurge,
@@ -127,16 +154,27 @@ impl Control {
         let layout = self.layout().await?;
         let edges = layout.nodes.values().map(|node| &node.config);
         let edges = Vec::from_iter(edges.filter(|it| it.role == Role::Edge));
-        let call = NodeCall::Purge(Purge {
-            batch: purge.batch,
-            wave: purge.waves.wave(),
-            databases: databases.iter().copied().chain(left.iter().map(|it| it.0)).collect(),
-            deleted_by: purge.began,
-            is_urgent: self.net().config().lake.erase_time() < URGENT_TIME,
-            is_open: Some(Since::always(!databases.is_empty())),
-        });
-        let asks = edges.iter().map(|edge| self.call_node(edge.id, &call, Timeouts::STATUS));
-        let replies = join_all(Vec::from_iter(asks)).await;
+        let ask = async |edge: NodeId| {
+            let mut repeated = left;
+            if left.len() > LEAST_REPEATED && !layout.is_dead(edge) {
+                let status = self.call_node(edge, &NodeCall::Status, Timeouts::STATUS).await?;
+                repeated = to_repeat(left, status.residue.and_then(|it| it.purged_to));
+            }
+            let call = NodeCall::Purge(Purge {
+                batch: purge.batch,
+                wave: purge.waves.wave(),
+                databases: databases
+                    .iter()
+                    .copied()
+                    .chain(repeated.iter().map(|it| it.0))
+                    .collect(),
+                deleted_by: purge.began,
+                is_urgent: self.net().config().lake.erase_time() < URGENT_TIME,
+                is_open: Some(Since::always(!databases.is_empty())),
+            });
+            self.call_node(edge, &call, Timeouts::STATUS).await
+        };
+        let replies = join_all(Vec::from_iter(edges.iter().map(|edge| ask(edge.id)))).await;
         let answers = edges.iter().zip(&replies).filter_map(|(edge, reply)| {
             Some(returned_with(reply.as_ref().ok()?, layout.is_dead(edge.id), left))
         });
@@ -191,6 +229,16 @@ impl Control {
     }
 }
 
+/// The finished erasures that an edge is told of. They include all that came after its last purge.
+fn to_repeat(left: &[(DbId, SnapshotId)], purged_to: Option<SnapshotId>) -> &[(DbId, SnapshotId)] {
+    let missed = left.partition_point(|(_, ended)| purged_to.is_some_and(|batch| batch < *ended));
+    &left[..missed.max(LEAST_REPEATED).min(left.len())]
+}
+
+fn silence_of(node: &str) -> String {
+    format!("{node} doesn't answer: start it, or declare it dead")
+}
+
 /// Those that had `left` the edges, and that this one may have. One that `is_dead` had no say in that.
 fn returned_with(edge: &NodeStatus, is_dead: bool, left: &[(DbId, SnapshotId)]) -> Vec<DbId> {
     let purged_to = edge.residue.as_ref().and_then(|it| it.purged_to);
@@ -210,8 +258,7 @@ fn waits_of<'a>(
     replies: impl Iterator<Item = (&'a str, &'a Option<Purged>)> + Clone,
 ) -> BTreeMap<DbId, String> {
     let silent = replies.clone().find(|(_, reply)| reply.is_none());
-    let silent =
-        silent.map(|(name, _)| format!("{name} doesn't answer: start it, or declare it dead"));
+    let silent = silent.map(|(name, _)| silence_of(name));
     let busy = replies.clone().find_map(|reply| match reply {
         (name, Some(Purged::Underway(why))) => Some(format!("{name} {why}")),
         _ => None,
@@ -230,4 +277,11 @@ fn waits_of<'a>(
         }
     }
     waits
+}
+
+#[test]
+fn an_edge_that_was_put_back_is_told_of_every_erasure_since_its_image() {
+    let left = Vec::from_iter((1..=25_000).rev().map(|it| (DbId(it), SnapshotId(it))));
+    let told = [Some(25_000), Some(3), None].map(|it| to_repeat(&left, it.map(SnapshotId)).len());
+    assert_eq!(told, [LEAST_REPEATED, 24_997, LEAST_REPEATED]);
 }

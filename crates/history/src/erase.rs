@@ -16,8 +16,6 @@ use tidewater_model::updates::Since;
 use tidewater_model::{Code, DbId, Result, SnapshotId, Timestamp};
 
 const WRITTEN_TOGETHER: usize = 1000;
-/// Each call to an edge names the last so many finished erasures, in case that edge was put back.
-const MOST_REPEATED: usize = 10_000;
 /// The committer's node looks at the erasures this many times in `lake.erase_seconds`, within these bounds.
 const LOOKS: u32 = 1000;
 const LOOK_TIME: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(20));
@@ -180,7 +178,7 @@ impl History {
         let ended =
             register.between(SnapshotId(0), batch.to).iter().rev().filter(|it| it.has_ended);
         let left = ended.filter(|it| databases.binary_search(&it.db).is_err());
-        let left = Vec::from_iter(left.map(|it| (it.db, it.snapshot)).take(MOST_REPEATED));
+        let left = Vec::from_iter(left.map(|it| (it.db, it.snapshot)));
         control.purge_edges(purge, databases, &left).await
     }
 
@@ -304,7 +302,7 @@ impl History {
                 && !unsettled.contains(db)
                 && !quoted.contains(db)
         });
-        control.note_left(Place::Lake, &waiting, true).await
+        control.note_left_the_lake(&waiting, head.snapshot).await
     }
 }
 

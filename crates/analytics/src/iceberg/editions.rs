@@ -117,6 +117,7 @@ impl Catalog {
             self.pick_all(last, &scan, view.shards),
             self.engine.reader().namesakes(&scan, view.shards)
         )?;
+        // Own clock: it is compared only with itself.
         let (began, listings, copies) = (Timestamp::now(), BTreeMap::new(), Default::default());
         let mut next = Edition { scan, typed, namesakes, picks, began, listings, copies };
         let last =
@@ -133,6 +134,8 @@ impl Catalog {
         self.list(&mut next, &new, view, writes).await?;
         self.write_deletes(&mut next, writes).await?;
         let others = next.live_files(false);
+        // A purge deletes the copies from before its erasures, whichever app's they are.
+        let last = last.filter(|last| last.scan.focus.erased_to == next.scan.focus.erased_to);
         next.copies = match last.filter(|last| last.live_files(false) == others) {
             Some(last) => last.copies.clone(),
             None => {

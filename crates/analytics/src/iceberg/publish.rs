@@ -95,7 +95,9 @@ impl Catalog {
     pub async fn publish(&self, app: &AppAt, table: &Table) -> Result<Published> {
         let shape = schema::Shape::of(app, table);
         let snapshot = app.view.cut.snapshot.0 as i64;
-        let folder = Folder(format!("{}/{snapshot}-{:016x}", app.name(), rand::random::<u64>()));
+        // A purge goes by this number, since no copy has the rows of a database that was erased by then.
+        let heeded = app.view.cut.snapshot.max(app.erased.to);
+        let folder = Folder(format!("{}/{heeded}-{:016x}", app.name(), rand::random::<u64>()));
         let mut writes = Writes::new(self.store().clone(), folder);
 
         let head = self.engine.reader().lake.last_seen_head();

@@ -28,6 +28,7 @@ cases! {
     loss_erasing_again_as_advised_takes_a_new_database_of_the_name,
     loss_yes_after_a_preview_takes_a_new_database_of_the_name,
     promise_erasure_refuses_another_databases_past_through_a_view,
+    promise_manual_lists_every_place_that_holds_rows,
     promise_one_erasure_makes_a_put_back_stores_past_unreadable,
     promise_purge_refuses_another_databases_past_through_a_view fails with "gets ERASED",
     promise_purge_that_cannot_list_its_files_does_not_say_so,
