@@ -392,7 +392,8 @@ pub(crate) fn find_last_write(
     let (db, mut last) = (database.db, database.last.clone());
     *found = last.time;
     while !is_write(&last.event) && published_at.is_some_and(|time| time < last.time) {
-        let before = Moment::Record { lsn: Lsn(last.position.lsn.0 - 1), db: None };
+        let lsn = last.event.skipped_from().unwrap_or(Lsn(last.position.lsn.0 - 1));
+        let before = Moment::Record { lsn, db: None };
         match wait(shared.lake.database(db, Some(before))) {
             Ok(Some(state)) => (*found, last) = (state.last.time, state.last),
             Err(error) if error.code != Code::NotFound => return Err(error),

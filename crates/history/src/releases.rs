@@ -4,7 +4,7 @@
 
 use crate::counterparts::{Counterparts, rowid_of, shared_key};
 use crate::file::OpenFile;
-use crate::moves::proof::{Side, keeps_values};
+use crate::moves::proof::{Blanks, Side, keeps_values};
 use crate::moves::swaps::Swap;
 use crate::moves::{Shortfall, moves_between, shortfalls};
 use crate::namesakes::{Namesake, indexes_to_fill};
@@ -83,6 +83,20 @@ pub struct Stop {
 }
 
 impl Stop {
+    /// Those of a later table's columns that are here already, if only by their names.
+    fn columns_among(&self, later: &Table) -> Vec<ColumnId> {
+        let is_here = |column: &&Column| {
+            self.tables.iter().any(|table| {
+                let is_namesake = table.name.eq_ignore_ascii_case(&later.name);
+                table.columns.iter().any(|it| {
+                    (table.id, it.id) == (later.id, column.id)
+                        || is_namesake && it.name.eq_ignore_ascii_case(&column.name)
+                })
+            })
+        };
+        later.columns.iter().filter(is_here).map(|it| it.id).collect()
+    }
+
     /// A table that isn't there has no rows.
     pub fn count(&self, table: TableId) -> Result<u64> {
         let Some(table) = self.tables.iter().find(|it| it.id == table) else { return Ok(0) };
@@ -422,6 +436,7 @@ impl ReleaseReport {
         touched: &BTreeSet<TableId>,
         (namesakes, effects): (&[Namesake], &Effects),
     ) -> Result<()> {
+        let moment = earlier.values().min_by_key(|it| it.version).unwrap_or(before);
         for (stored, new) in compared(after, touched).map_err(failed)? {
             let new = &new;
             let mut effect = TableReport::new(new);
@@ -438,7 +453,7 @@ impl ReleaseReport {
                     as_tree(before, old).map_err(failed)?
                 };
                 let sides = [(&before.file.connection, old), (&after.file.connection, new)];
-                kept = effect.follow(sides, &pairs)?;
+                kept = effect.follow(sides, &pairs, &moment.columns_among(old))?;
                 // A row that is only a key has no other value to be known by, but stays unlike the rest.
                 let is_only_a_key = |it: &Table| it.columns.len() == 1 && it.primary_key.len() == 1;
                 if effect.drops_rows
@@ -522,23 +537,25 @@ impl TableReport {
         self.last_names.iter().chain([&self.table]).map(String::as_str)
     }
 
-    /// Looks for each old row among the new ones, and returns how many are there.
+    /// Looks for each old row among the new ones, and returns how many are there. In the old columns that
+    /// the moment `had`, even a NULL is a value that may be lost.
     fn follow(
         &mut self,
         sides: [(&Connection, &Table); 2],
         namesakes: &[[ColumnId; 2]],
+        had: &[ColumnId],
     ) -> Result<u64> {
         let [(_, old), (_, new)] = sides;
         let key = shared_key(old, new);
         if new.id.belongs_to_app() || rowid_of(new).is_none() {
-            return self.follow_by(key, sides, namesakes);
+            return self.follow_by(key, sides, namesakes, had);
         }
         // No release numbers an own table anew, and a cascade may change its keys. But a trigger that
         // deletes a row and inserts it again gives it another rowid.
         let mut by_key = self.clone();
-        let kept = self.follow_by(&[], sides, namesakes)?;
+        let kept = self.follow_by(&[], sides, namesakes, had)?;
         if !key.is_empty() && self.updated + self.deleted > 0 {
-            let kept = by_key.follow_by(key, sides, namesakes)?;
+            let kept = by_key.follow_by(key, sides, namesakes, had)?;
             if by_key.deleted == 0 {
                 *self = by_key;
                 return Ok(kept);
@@ -552,6 +569,7 @@ impl TableReport {
         key: &[ColumnId],
         [(before, old), (after, new)]: [(&Connection, &Table); 2],
         namesakes: &[[ColumnId; 2]],
+        had: &[ColumnId],
     ) -> Result<u64> {
         let columns: Vec<_> = new.columns.iter().filter(|it| it.generated.is_none()).collect();
         let in_old = |id: ColumnId| old.columns.iter().find(|it| it.id == id);
@@ -602,7 +620,9 @@ impl TableReport {
                     differs |= now != column.added_default.as_ref();
                 } else if was != now {
                     differs = true;
-                    overwritten.extend((was != ValueRef::Null).then_some(place));
+                    let is_value = was != ValueRef::Null
+                        || old_columns[place].is_some_and(|it| had.contains(&it.id));
+                    overwritten.extend(is_value.then_some(place));
                 }
             }
             (kept, self.updated) = (kept + 1, self.updated + u64::from(differs));
@@ -630,7 +650,8 @@ impl TableReport {
         {
             let old = Side { file: before, table: old, column: was, key: &old_key };
             let new = Side { file: after, table: new, column, key: &new_key };
-            self.loses = self.loses || !keeps_values([old, new], &lasting, 0)?;
+            let blanks = if had.contains(&was.id) { Blanks::AreValues } else { Blanks::AreNothing };
+            self.loses = self.loses || !keeps_values([old, new], &lasting, 0, blanks)?;
         }
         self.drops_rows = deleted.values().any(|count| *count > 0);
         Ok(kept)

@@ -10,7 +10,7 @@ use rusqlite::Connection;
 use tidewater_model::sql::Statement;
 use tidewater_model::{Code, Result, Value};
 use tidewater_schema::sql::tokens::Span;
-use tidewater_schema::sql::{Edits, Tokens, commas, quote};
+use tidewater_schema::sql::{Edits, Tokens, commas, mentions, quote};
 
 /// Whether `index` is a full-text index over this table or view.
 pub fn is_over(index: &Object, table: &str) -> bool {
@@ -189,6 +189,19 @@ impl Restore<'_> {
     }
 }
 
+/// Whether a view may read a table, itself or through other views.
+fn reads(all: &[Object], view: &Object, table: &str) -> bool {
+    let mut others = Vec::from_iter(all.iter().filter(|it| it.kind == "view"));
+    let mut found = vec![view];
+    while let Some(Object { sql, .. }) = found.pop() {
+        if mentions(sql, table) {
+            return true;
+        }
+        found.extend(others.extract_if(.., |it| mentions(sql, &it.name)));
+    }
+    false
+}
+
 /// Rebuilds each index whose content may have changed, unless it `is_kept` in step with that table.
 pub fn rebuild_indexes(
     all: &[Object],
@@ -202,11 +215,12 @@ pub fn rebuild_indexes(
             continue;
         };
         let additions = Addition::all(all, None, index);
-        // The tables behind a view are those whose triggers keep the index, if any do.
+        // The tables behind a view are those that it reads, and those whose triggers keep the index.
         let feeds = |table: &str| {
             let may_feed =
                 || additions.is_empty() || !Addition::all(all, Some(table), index).is_empty();
-            table == source.name || (source.kind == "view" && may_feed())
+            table == source.name
+                || (source.kind == "view" && (may_feed() || reads(all, source, table)))
         };
         let mut changed = summary.tables.iter().filter(|it| it.changed() > 0).map(|it| &it.table);
         let Some(table) = changed.find(|table| feeds(table) && !is_kept(index, table)) else {

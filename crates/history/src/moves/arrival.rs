@@ -3,7 +3,7 @@
 //! A column has arrived if another has all its values in the same rows, as they are or
 //! [provably converted](super::proof). If no column is left that could have taken them, it was simply dropped.
 
-use super::proof::{Side, keeps_values};
+use super::proof::{Blanks, Side, keeps_values};
 use crate::releases::{Stop, is_blank, owner_name};
 use crate::routes::json::is_keyed_by_rowid;
 use std::collections::{BTreeSet, HashMap};
@@ -179,7 +179,7 @@ impl<'a> Search<'a> {
                 for (key, skipped) in &pairings[usize::from(key[0].is_empty())..] {
                     let old = Side { file: before, table: self.old, column, key: key[0] };
                     let new = Side { file: after, table, column: place, key: key[1] };
-                    if keeps_values([old, new], lasting, *skipped)? {
+                    if keeps_values([old, new], lasting, *skipped, Blanks::AreNothing)? {
                         *is_taken = true;
                         return Ok(true);
                     }

@@ -52,8 +52,22 @@ impl Side<'_> {
     }
 }
 
+/// What an old NULL, zero or empty text stands for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Blanks {
+    /// No value, as in a column that has only just been added.
+    AreNothing,
+    /// A value like any other, such as that a row is not deleted.
+    AreValues,
+}
+
 /// `others` are old columns whose values last. The first `skipped` new rows were there before.
-pub fn keeps_values([old, new]: [Side<'_>; 2], others: &[&Column], skipped: u64) -> Result<bool> {
+pub fn keeps_values(
+    [old, new]: [Side<'_>; 2],
+    others: &[&Column],
+    skipped: u64,
+    blanks: Blanks,
+) -> Result<bool> {
     let (others, key) = (&others[..others.len().min(MOST_OTHERS)], 2..2 + old.key.len());
     let mut select = new.file.prepare(&new.select(&[], skipped)).map_err(failed)?;
     let read = |row: &rusqlite::Row<'_>| {
@@ -68,9 +82,15 @@ pub fn keeps_values([old, new]: [Side<'_>; 2], others: &[&Column], skipped: u64)
         // A blank value needs no row.
         let is_needed = !is_blank(was[0].as_ref());
         while is_needed && rows.next_if(is_another).is_some() {}
+        let is_trivial = |now: &Value| match blanks {
+            Blanks::AreNothing => was[0] == Value::Null || (!is_needed && is_blank(now.as_ref())),
+            Blanks::AreValues => !is_needed && was[0] == *now,
+        };
         match rows.next_if(|it| !is_another(it)).transpose().map_err(failed)? {
             None => has_all &= !is_needed,
-            Some(now) if was[0] == Value::Null || (!is_needed && is_blank(now[0].as_ref())) => {}
+            Some(now) if is_trivial(&now[0]) => {}
+            // Nothing tells a NULL that was filled from a value that was there already.
+            Some(_) if was[0] == Value::Null => has_all = false,
             Some(now) => proof.add([&was[..2], &now[..2]], &was[key.end..]),
         }
         Ok(())

@@ -13,7 +13,7 @@ use std::sync::mpsc::channel;
 use tidewater_lake::Database;
 use tidewater_model::changes::Op;
 use tidewater_model::schema::{ObjectKind, Table};
-use tidewater_model::{Error, Result, TableId};
+use tidewater_model::{ColumnId, Error, Result, TableId};
 use tidewater_schema::sql::{commas, quote};
 use tidewater_schema::{Access, Captured, Tables, Touch};
 use tidewater_transfer::content_of;
@@ -40,8 +40,25 @@ impl Link {
     }
 }
 
+/// A column that a trigger computes from another of its own table, whenever that one is set.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Conversion {
+    pub table: TableId,
+    pub from: ColumnId,
+    pub to: ColumnId,
+}
+
+/// What one schema's triggers and foreign keys do.
+#[derive(Default)]
+struct Compiled {
+    links: Vec<Link>,
+    conversions: Vec<Conversion>,
+}
+
 #[derive(Default)]
 pub struct Links {
+    /// Those that no trigger made at the earlier state.
+    pub new_conversions: Vec<Conversion>,
     pub then: Vec<Link>,
     pub now: Vec<Link>,
     /// The tables of both states. An app's table has today's name in both.
@@ -78,11 +95,18 @@ impl Links {
                 let state = Database { version: last.version, own_schema: None, ..current.clone() };
                 let store = shared.live_release(state.app, state.version)?.new_database(shared)?;
                 let (former, _) = of(&state, &store)?;
-                then.extend(former.iter().filter(|_| last.version <= past.version).cloned());
-                now.extend(former);
+                for side in [&mut now]
+                    .into_iter()
+                    .chain((last.version <= past.version).then_some(&mut then))
+                {
+                    side.links.extend_from_slice(&former.links);
+                    side.conversions.extend_from_slice(&former.conversions);
+                }
             }
         }
-        Ok(Self { then, now, tables: [named, today] })
+        let mut new_conversions = now.conversions;
+        new_conversions.retain(|it| !then.conversions.contains(it));
+        Ok(Self { new_conversions, then: then.links, now: now.links, tables: [named, today] })
     }
 
     /// Whether it is a trigger's, and no trigger linked its two tables at the earlier state.
@@ -110,7 +134,7 @@ impl Links {
 }
 
 /// `stored` are the file's tables, and `named` the same with the names that the links are to have.
-fn compile(mut file: OpenFile, [stored, named]: [&[Table]; 2]) -> Result<Vec<Link>> {
+fn compile(mut file: OpenFile, [stored, named]: [&[Table]; 2]) -> Result<Compiled> {
     // An R*Tree can't be opened without its root.
     for nodes in stored.iter().filter(|it| it.shadow && it.name.ends_with("_node")) {
         let root =
@@ -128,7 +152,7 @@ fn compile(mut file: OpenFile, [stored, named]: [&[Table]; 2]) -> Result<Vec<Lin
         Authorization::Allow
     };
     file.authorizer(Some(note)).map_err(failed)?;
-    let mut links = Vec::new();
+    let Compiled { mut links, mut conversions } = Compiled::default();
     for is_trigger in [true, false] {
         file.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, is_trigger).map_err(failed)?;
         file.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, !is_trigger).map_err(failed)?;
@@ -143,6 +167,16 @@ fn compile(mut file: OpenFile, [stored, named]: [&[Table]; 2]) -> Result<Vec<Lin
                     // SQLite refuses every write that such a key concerns.
                     Err(_) => continue,
                 };
+                if is_trigger
+                    && causes == [Op::Update]
+                    && access.reads.iter().any(|it| it.0 == table.id)
+                {
+                    let setting = |sql: &str| {
+                        touches.try_iter().for_each(drop);
+                        Access::of(file, sql, &known, || touches.try_iter().collect()).ok()
+                    };
+                    conversions.extend(conversions_in(table, setting));
+                }
                 for (own, follower) in tables().filter(|it| access.writes(it.0.id)) {
                     let name = owner_name(follower);
                     let is_read = |it: &&Table| {
@@ -173,7 +207,24 @@ fn compile(mut file: OpenFile, [stored, named]: [&[Table]; 2]) -> Result<Vec<Lin
             }
         }
     }
-    Ok(links)
+    Ok(Compiled { links, conversions })
+}
+
+/// `compile` says what a statement and its triggers do. A trigger that only stamps a row reads no value of it.
+fn conversions_in(
+    table: &Table,
+    mut compile: impl FnMut(&str) -> Option<Access>,
+) -> Vec<Conversion> {
+    let mut found = Vec::new();
+    for from in table.columns.iter().filter(|it| it.generated.is_none()) {
+        let [name, column] = [&table.name, &from.name].map(|it| quote(it));
+        let access = compile(&format!("UPDATE {name} NOT INDEXED SET {column} = ?1"));
+        let access = access.filter(|it| it.reads.contains(&(table.id, from.id)));
+        let set = access.into_iter().flat_map(|it| it.updates);
+        let set = set.filter(|it| it.0 == table.id && it.1 != from.id);
+        found.extend(set.map(|(table, to)| Conversion { table, from: from.id, to }));
+    }
+    found
 }
 
 /// A statement for each kind of write. A trigger fires even if a key is set to the value that it has.

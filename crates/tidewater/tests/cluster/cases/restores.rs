@@ -1,6 +1,7 @@
 //! The cases in `tests/cases/restores`.
 
 cases! {
+    loss_restore_replays_a_release_that_filled_blanks,
     stop_undo_keeps_damage_beside_a_redefined_column,
     stop_undo_keeps_damage_once_a_column_in_its_where_is_dropped,
     wrong_restore_keeps_a_stored_value_whose_virtual_input_has_a_new_formula,

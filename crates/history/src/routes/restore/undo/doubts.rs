@@ -11,7 +11,7 @@ use crate::routes::json;
 use crate::routes::restore::doubts::Doubt;
 use crate::routes::restore::files::Source;
 use crate::routes::restore::identity::records_of;
-use crate::routes::restore::links::Links;
+use crate::routes::restore::links::{Conversion, Links};
 use crate::routes::steps::is_written;
 use crate::{items, tables, wait};
 use itertools::Itertools;
@@ -19,7 +19,7 @@ use tidewater_lake::Database;
 use tidewater_model::changes::Op;
 use tidewater_model::record::{Cause, Event};
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, Result, TableId, Version};
+use tidewater_model::{Code, ColumnId, Result, TableId, Version};
 use tidewater_transfer::{Scope, Summary, shown};
 
 /// What an undo of all that a version did would find today. It is empty if that can't be undone.
@@ -97,7 +97,30 @@ impl Work<'_> {
                 doubts.push(Doubt::new(format!("follows:{}", link.follower), follower, reason));
             }
         }
+        doubts.extend(links.new_conversions.iter().filter_map(|it| self.left_behind(it, all)));
         Ok(doubts)
+    }
+
+    /// The doubt about a converted column that stays while the column which it is computed from goes back.
+    fn left_behind(&self, conversion: &Conversion, all: &[Tried]) -> Option<Doubt> {
+        let mut tables = self.tables.iter().map(|it| &it.rows).zip(all);
+        let (rows, tried) = tables.find(|it| it.0.table.id == conversion.table)?;
+        let goes_back = |column| {
+            rows.place_of(column).is_some_and(|at| tried.reverted.contains(&Part::Cell(at)))
+        };
+        if !goes_back(conversion.from) || goes_back(conversion.to) {
+            return None;
+        }
+        let name_of =
+            |id: ColumnId| Some(shown(&rows.table.columns.iter().find(|it| it.id == id)?.name));
+        let (table, from, to) =
+            (shown(&rows.table.name), name_of(conversion.from)?, name_of(conversion.to)?);
+        let reason = format!(
+            "Triggers keep {table}.{to} in step with {from}, and don't run again for what goes back \
+             to before version {}, so the two may no longer match",
+            self.upgrade.version
+        );
+        Some(Doubt::new(format!("follows:{}", rows.table.name), table, reason))
     }
 
     pub(super) fn doubts(
