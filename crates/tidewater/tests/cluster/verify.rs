@@ -54,9 +54,14 @@ fn verify_finds_the_rows_that_differ_and_mends_them_from_then_on() {
     let found = verify(&client, false);
     assert_eq!((counts(&found), &found["tables"]), (json!([1, 2, 1]), &json!(["jobs", "tags"])));
     assert!(complaint(&cluster, &["db", "verify", "--all"]).contains("--mend"));
+    let asked = complaint(&cluster, &["db", "verify", "--all", "--mend"]);
+    assert!(
+        ["jobs", "nothing was changed", "--yes"].iter().all(|it| asked.contains(it)),
+        "{asked}"
+    );
     assert_eq!(query_now(&client, "field", JOBS), wrong);
 
-    let mended = printed_json(&cluster, &["db", "verify", "--all", "--mend"]);
+    let mended = printed_json(&cluster, &["db", "verify", "--all", "--mend", "--yes"]);
     assert_eq!((&mended["agreeing"], counts(&mended["databases"][0])), (&json!(1), counts(&found)));
     let right = json!([[1, "one"], [2, "two"], [9, "nine"]]);
     assert_eq!(query_now(&client, "field", JOBS), right);
