@@ -14,15 +14,24 @@ export class Digits {
 
 /** @typedef {null | boolean | string | Digits | {base64: string} | {real: string}} Value */
 
+/** Matches each string and each number of some JSON. */
+const LITERALS = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+
 /**
- * Reads JSON in which every number inside an array becomes `Digits`.
+ * Reads JSON in which every number inside an array becomes `Digits`. Not every browser gives a
+ * number's text, so each is first replaced by its place in a list of those texts.
  * @param {string} json
  */
 export function parseExactly(json) {
-  return JSON.parse(json, function (_, value, /** @type {{source?: string}} */ context = {}) {
-    const isCell = typeof value === "number" && Array.isArray(this);
-    if (!isCell) return value;
-    return Number.isFinite(value) ? new Digits(context.source ?? String(value)) : real(value);
+  /** @type {string[]} */
+  const numbers = [];
+  const place = (/** @type {string} */ text) =>
+    text.startsWith('"') ? text : String(numbers.push(text) - 1);
+  return JSON.parse(json.replace(LITERALS, place), function (_, value) {
+    if (typeof value !== "number") return value;
+    const [text, number] = [numbers[value], Number(numbers[value])];
+    if (!Array.isArray(this)) return number;
+    return Number.isFinite(number) ? new Digits(text) : real(number);
   });
 }
 

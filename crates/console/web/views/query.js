@@ -92,18 +92,27 @@ export async function query(overtaken) {
   return { title: "Query", content: [heading, h("div", "split", side, work)], pending };
 }
 
+/** @typedef {{start: number, end: number}} Ids Those from `start` to just before `end`. */
+
 /**
- * @param {{snapshot: number, oldest_snapshot: number}} lake
+ * The slider has a place for each snapshot that can be read, and none for the ids that were skipped.
+ * @param {{snapshot: number, oldest_snapshot: number, lost_snapshots?: Ids[]}} lake
  * @param {string} at
  * @param {HTMLElement} typed
  * @param {(at: string?) => void} choose
  */
-function snapshotPicker({ snapshot: max, oldest_snapshot: oldest }, at, typed, choose) {
+function snapshotPicker(lake, at, typed, choose) {
+  const { snapshot: last, oldest_snapshot: oldest, lost_snapshots: lost = [] } = lake;
+  const placeOf = (/** @type {number} */ id) =>
+    lost.reduce((place, { start, end }) => place - Math.max(Math.min(end, id + 1) - start, 0), id);
+  const idAt = (/** @type {string} */ place) =>
+    lost.reduce((id, { start, end }) => (id >= start ? id + end - start : id), Number(place));
   const label = h("output", "", `At ${describeMoment(at)}`);
-  const range = { type: "range", min: Math.max(oldest, 1), max, value: isSnapshot(at) ? at : max };
+  const ends = { min: placeOf(Math.max(oldest, 1) - 1) + 1, max: placeOf(last) };
+  const range = { type: "range", ...ends, value: placeOf(isSnapshot(at) ? Number(at) : last) };
   const slider = h("input", { id: "snapshot", ariaLabel: "Snapshot", ...range });
-  slider.oninput = () => (label.value = `At snapshot ${slider.value}`);
-  slider.onchange = () => choose(slider.value);
+  slider.oninput = () => (label.value = `At snapshot ${idAt(slider.value)}`);
+  slider.onchange = () => choose(String(idAt(slider.value)));
   const newest = h("button", { onclick: () => choose(null) }, "Newest");
   return [label, slider, typed, newest];
 }

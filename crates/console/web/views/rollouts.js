@@ -116,6 +116,12 @@ function progress(app, rollout, isPartial) {
   const { version, state, reason, stage, upgraded, databases, rows_changed: rows } = rollout;
   const share = stage?.percent ? [`${stage.percent}% of the databases`] : [];
   const members = [...(stage?.databases ?? []), ...share].join(", ") || "no database";
+  const changed = count(rows, "row");
+  // Databases leave a withdrawn version, so those that are on it are not all that took it.
+  const reach =
+    state === "withdrawn"
+      ? `It changed ${changed} before that. Databases that have yet to leave it: ${number(upgraded)}.`
+      : `It is on ${number(upgraded)} of ${count(databases, "database")}, and has changed ${changed}.`;
   const text = [
     h(
       "strong",
@@ -128,7 +134,7 @@ function progress(app, rollout, isPartial) {
       stage && `Its stage has ${members}. `,
       isPartial
         ? `It is on at least ${count(upgraded, "database")}, and has changed at least ${count(rows, "row")}. Some groups didn't answer, so the totals are unknown.`
-        : `It is on ${number(upgraded)} of ${count(databases, "database")}, and has changed ${count(rows, "row")}.`,
+        : reach,
     ),
     ...advice(app, rollout).map((sentence) => h("p", "", sentence)),
   ];

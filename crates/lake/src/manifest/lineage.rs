@@ -132,6 +132,19 @@ impl Head {
         lost.any(|ids| ids.contains(&snapshot))
     }
 
+    /// The ids since the oldest snapshot that name none, in order. No two of these ranges touch.
+    pub fn lost_snapshots(&self) -> Vec<Range<SnapshotId>> {
+        let lost = self.lineage.iter().flat_map(|it| it.skipped.iter().chain(&it.reused));
+        let mut lost = Vec::from_iter(lost.filter(|ids| ids.end > self.horizon.snapshot).cloned());
+        lost.sort_by_key(|ids| ids.start);
+        lost.dedup_by(|next, ids| {
+            let touches = next.start <= ids.end;
+            ids.end = if touches { ids.end.max(next.end) } else { ids.end };
+            touches
+        });
+        lost
+    }
+
     /// The snapshot itself, or the last before the jump that skipped it.
     pub fn at_or_before(&self, snapshot: SnapshotId) -> SnapshotId {
         let mut jumps = self.lineage.iter().flat_map(|lineage| &lineage.skipped);

@@ -285,6 +285,9 @@ impl StoredRow {
 pub struct Status {
     pub snapshot: SnapshotId,
     pub oldest_snapshot: SnapshotId,
+    /// The ids between those two that were skipped or lost.
+    #[serde(default)]
+    pub lost_snapshots: Vec<std::ops::Range<SnapshotId>>,
     /// How long ago the slowest group last vouched that the lake has all of its writes.
     pub lag_seconds: f64,
     pub files: u64,

@@ -254,6 +254,7 @@ impl Lake {
         Ok(Status {
             snapshot: head.snapshot,
             oldest_snapshot: head.horizon.snapshot,
+            lost_snapshots: head.lost_snapshots(),
             lag_seconds: lag.unwrap_or_default().as_secs_f64(),
             files: totals.files,
             bytes: totals.bytes,

@@ -14,7 +14,7 @@ import { describeRecord } from "./timeline.js";
 const SENTENCES_SHOWN = 4;
 
 /** @param {import("./page.js").Page} page */
-export async function activity({ past: { records }, log: { restores } }) {
+export async function activity({ past: { records, state }, log: { restores, to: latest } }) {
   const line = (/** @type {any} */ record, /** @type {number} */ n) => {
     const { kind, time, moment, lsn, snapshot, schema, tables } = record;
     const against = records[n - 1]?.moment;
@@ -38,6 +38,14 @@ export async function activity({ past: { records }, log: { restores } }) {
   return card(
     null,
     !restores && h("div", "notice warn", unmarked),
+    state.lsn < latest.lsn &&
+      h(
+        "div",
+        "toolbar hint",
+        h("span", "", "There are newer records than this moment's."),
+        h("span", "spacer"),
+        linkButton("Show the newest", here({ at: null })),
+      ),
     table(["Time", "Record", "What happened", "Client", "Snapshot", ""], lines.reverse()),
     hasOlder &&
       h("footer", "", h("span", "spacer"), linkButton("Older", here({ at: oldest.moment }))),

@@ -2,7 +2,7 @@
 
 import { Refusal, historyPath, post, remove } from "../../api.js";
 import { h, present } from "../../dom.js";
-import { refresh } from "../../navigation.js";
+import { go, refresh } from "../../navigation.js";
 import { errorNotice } from "../../widgets.js";
 
 /** @import {Child} from "../../dom.js" */
@@ -13,7 +13,8 @@ import { errorNotice } from "../../widgets.js";
  * @property {object} request
  * @property {number} previewed The last record that the preview knew of.
  * @property {string} warning
- * @property {(restored: {lsn: number, wasCancelled: boolean, tables?: any[]}) => void} onRestored
+ * @property {(restored: {lsn: number, wasCancelled: boolean, tables?: any[]}) => HTMLElement?} onRestored
+ * It gives the outcome's notice if the user has left the page that would have shown that.
  */
 
 const WRITTEN_TO = /written to since the preview/;
@@ -32,6 +33,12 @@ export function confirmation({ name, request, previewed, warning, onRestored }) 
   const show = (notes, ...actions) => {
     status.replaceChildren(...present(notes));
     buttons.replaceChildren(h("span", "spacer"), ...present(actions));
+    // The user may have left its page while the restore ran, and must still learn how that ended.
+    if (notes.length > 0 && !dialog.isConnected) {
+      dialog.removeAttribute("open");
+      document.body.append(dialog);
+      dialog.showModal();
+    }
     buttons.querySelector("button")?.focus();
   };
   const button = (/** @type {string} */ label, /** @type {() => void} */ onclick, className = "") =>
@@ -39,14 +46,23 @@ export function confirmation({ name, request, previewed, warning, onRestored }) 
   const note = (/** @type {string} */ text, tone = "accent") =>
     h("div", { className: `notice ${tone}`, role: "status" }, text);
   const cancel = () => button("Cancel", stop);
-  const again = () => button("Preview again", refresh);
+  const address = location.href;
+  const again = () =>
+    button("Preview again", () => {
+      dialog.close();
+      if (location.href === address) refresh();
+      else go(address);
+    });
 
   /** @type {(id: string, reply: {applied: boolean, lsn: number, tables?: any[]}, otherwise: Child) => void} */
   const finish = (id, { applied, lsn, tables }, otherwise) => {
     if (running !== id) return;
     running = undefined;
-    if (applied) return onRestored({ lsn, wasCancelled: isCancelled, ...(tables && { tables }) });
-    show([otherwise], button("Close", stop), again());
+    if (!applied) return show([otherwise], button("Close", stop), again());
+    const notice = onRestored({ lsn, wasCancelled: isCancelled, ...(tables && { tables }) });
+    if (!notice) return;
+    notice.onclick = ({ target }) => target instanceof HTMLAnchorElement && dialog.close();
+    show([notice], button("Close", stop));
   };
 
   /** Stops the restore if it can still be stopped, and learns for sure whether it was made. */
@@ -101,7 +117,10 @@ export function confirmation({ name, request, previewed, warning, onRestored }) 
     if (running) event.preventDefault();
     stop();
   };
-  dialog.onclose = () => running || offer();
+  dialog.onclose = () => {
+    if (dialog.parentElement === document.body) dialog.remove();
+    if (!running) offer();
+  };
   offer();
   return dialog;
 }

@@ -74,18 +74,21 @@ export async function restore({ past }) {
   const isEmpty = !schema.length && !tables.length;
   const isUndecided = releases.some((release) => !decision(release));
   const address = location.href;
+  const overreach = laterWrites(state, current, request);
   const dialog = confirmation({
     name,
     request: { ...request, accept: doubts.map((doubt) => doubt.name) },
     previewed: current.lsn,
-    warning: `${scope(request)} since ${then} will be undone${except(tables)}, and its users will see that at once.`,
+    warning:
+      `${scope(request)} since ${then} will be undone${except(tables)}, and its users will see that at once. ${overreach}`.trim(),
     onRestored: (restored) => {
       forgetLog();
-      if (location.href !== address) return;
+      if (location.href !== address) return outcome({ tables, schema, ...restored });
       done = { tables, schema, ...restored };
       refresh();
       // Only now, since any navigation, this one included, ends the last restore's notice.
       for (const type of ["popstate", NAVIGATED]) addEventListener(type, forget, { once: true });
+      return null;
     },
   });
   const start = { className: "danger", onclick: () => dialog.showModal() };
@@ -108,6 +111,7 @@ export async function restore({ past }) {
     : `${likeness(request)}${apart}. Pick an earlier moment above.`;
   const summary = card(
     heading,
+    !isEmpty && overreach !== "" && h("div", "notice warn", h("strong", "", overreach)),
     doubts.map((doubt, n) => doubtNotice(doubt, boxes[n])),
     changing.map(releaseNotice),
     dropping.map(droppedNotice),
@@ -126,6 +130,17 @@ export async function restore({ past }) {
     listed.length > 0 && h("div", "toolbar hint", caption),
     ...listed.map((changed) => tableCard(changed, links)),
   ];
+}
+
+/**
+ * The undoing of a restore goes back to just before it, and so takes whatever was written after it too.
+ * @type {(then: {lsn: number}, current: {lsn: number}, request: ReturnType<typeof choices>) => string}
+ */
+function laterWrites(then, current, { table }) {
+  const undone = Number(params().undoes);
+  if (undone !== then.lsn + 1 || current.lsn <= undone) return "";
+  const where = table ? ` to ${table.join(", ")}` : "";
+  return `There have been writes since the restore in record ${undone}. This undoes all later writes${where} too, so check the rows first.`;
 }
 
 function forget() {
@@ -223,10 +238,13 @@ function releaseNotice(release) {
   ];
   const change = differs ? "may give these rows each other's values" : "changes these rows";
   const effect = loses ? "overwrites or deletes some of these rows" : change;
+  const sentence = release.left_out
+    ? `What release v${version} did to rows is left out`
+    : `Release v${version} ${effect} on their way back`;
   return h(
     "div",
     `notice ${loses || differs ? "warn" : "upgrade"}`,
-    h("strong", "", `Release v${version} ${effect} on their way back`),
+    h("strong", "", sentence),
     tables.map((counts) => h("span", "chips", counts.table, countBadges(counts))),
     h("span", "spacer"),
     select(`Release v${version}`, options, decision(release), choose),
@@ -246,7 +264,7 @@ function outcomeOf(name, then, request) {
     const names = written.map((it) => it.table).filter((name) => !name.endsWith(DROPPED));
     const covered = request.table && !request.only_deleted ? request.table : names;
     const isWhole = !request.table && !request.only_deleted;
-    const undo = { at: before, tab: "restore", ...picking(isWhole ? [] : covered) };
+    const undo = { at: before, tab: "restore", undoes: lsn, ...picking(isWhole ? [] : covered) };
     // Only a restore of everything drops a table, and that would take other tables' newer rows too.
     const does = (/** @type {RegExp} */ what) => schema.some((sql) => what.test(sql));
     const isMade = does(/^CREATE (VIRTUAL )?TABLE/i) && !does(/^DROP TABLE/i);

@@ -22,6 +22,8 @@ const TABLES = `SELECT name, type, wr FROM pragma_table_list WHERE schema = 'mai
 const COLUMNS = `SELECT name, type, pk FROM pragma_table_xinfo(?) WHERE hidden != 1
   AND name NOT GLOB '__hidden__*'`;
 
+const NUMBER = /^\s*[-+]?(\d+\.?\d*|\.\d+)(e[-+]?\d+)?\s*$/i;
+
 const quote = (/** @type {string} */ name) => `"${name.replaceAll('"', '""')}"`;
 
 /** @param {Page} page */
@@ -64,7 +66,9 @@ async function plan(past, name, hasRowid) {
 
   const names = columns.map(({ name }) => quote(name));
   const search = find ? contains(names, find) : undefined;
-  const where = search ? ` WHERE ${search.condition}` : "";
+  // A column keeps no trailing zeros, so 120.50 is also looked for as a number.
+  const equal = NUMBER.test(find ?? "") ? names.map((it) => `+${it} = CAST(?1 AS NUMERIC)`) : [];
+  const where = search ? ` WHERE ${[search.condition, ...equal].join(" OR ")}` : "";
   const sorted = columns.filter(({ name }) => name === sort);
   // Rows are stored in order of rowid, so that order needs no more than the rows that are shown.
   const ties = rowid.length ? rowid : key;

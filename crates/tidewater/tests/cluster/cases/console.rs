@@ -2,6 +2,7 @@
 
 cases! {
     stop_row_history_after_many_scratch_tables,
+    stop_snapshot_slider_offers_ids_that_were_skipped,
     wrong_activity_counts_an_update_that_changed_nothing,
     wrong_activity_counts_replaced_rows_as_deleted,
     wrong_diff_misses_changes,
