@@ -156,7 +156,7 @@ impl Authority {
         scope: Scope,
         life: Option<Duration>,
     ) -> (String, Grant) {
-        self.issue_at(Timestamp::now(), caller, name, scope, life)
+        self.issue_at(self.now(), caller, name, scope, life)
     }
 
     /// The same, by another clock than this node's.
@@ -246,16 +246,28 @@ impl Authority {
         ))
     }
 
-    /// Gives it the cluster's time, by which a database's tokens are dated.
+    /// Gives it the cluster's time, by which tokens are dated and expire.
     pub fn tell_time_with(&self, clock: impl Fn() -> Timestamp + Send + Sync + 'static) {
         self.0.clock.get_or_init(|| Box::new(clock));
     }
 
+    /// The cluster's time, or this machine's in a command that signs with the keys at hand.
+    pub fn now(&self) -> Timestamp {
+        // Own clock: such a command has no other.
+        self.0.clock.get().map_or_else(Timestamp::now, |clock| clock())
+    }
+
+    fn check_expiry(&self, grant: &Grant) -> Result<()> {
+        match grant.expires_at.filter(|end| *end <= self.now()) {
+            Some(end) => Err(refused(&format!("this token expired at {end}"))),
+            None => Ok(()),
+        }
+    }
+
     /// Up to 0.3.1 a database's tokens were revoked by their dates, which one that is dated ahead outlives.
     fn check_date(&self, grant: &Grant) -> Result<()> {
-        let now = self.0.clock.get().map_or_else(Timestamp::now, |clock| clock());
         let goes_by_date = grant.scope.database().is_some() && grant.follows.is_none();
-        if goes_by_date && grant.issued_at > now.plus(MOST_AHEAD) {
+        if goes_by_date && grant.issued_at > self.now().plus(MOST_AHEAD) {
             return Err(refused(&format!("this token is dated ahead, at {}", grant.issued_at)));
         }
         Ok(())
@@ -291,7 +303,7 @@ impl Authority {
         let withdrawals = self.withdrawals();
         match &recalled.last {
             Some((grant, checked)) if *checked == withdrawals => {
-                check_expiry(grant)?;
+                self.check_expiry(grant)?;
                 self.check_has_revocations_if_needed()?;
             }
             _ => {
@@ -323,7 +335,7 @@ impl Authority {
     }
 
     fn check_standing(&self, grant: Grant) -> Result<Grant> {
-        check_expiry(&grant)?;
+        self.check_expiry(&grant)?;
         if self.0.needs_tokens && self.0.revoked.read().voids(&grant) {
             return Err(refused("this token was revoked"));
         }
@@ -393,13 +405,6 @@ impl From<Claims> for Grant {
             follows,
             expires_at: exp.map(time_of),
         }
-    }
-}
-
-fn check_expiry(grant: &Grant) -> Result<()> {
-    match grant.expires_at.filter(|end| *end <= Timestamp::now()) {
-        Some(end) => Err(refused(&format!("this token expired at {end}"))),
-        None => Ok(()),
     }
 }
 

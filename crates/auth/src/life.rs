@@ -22,6 +22,7 @@ impl FromStr for Life {
         if text == "never" {
             return Ok(Self(None));
         }
+        // Own clock: it only says how long a month is.
         let today = jiff::Timestamp::now().to_zoned(jiff::tz::TimeZone::UTC);
         let span = text.parse::<jiff::Span>().and_then(|span| span.to_duration(&today));
         match span.ok().filter(|span| span.is_positive()) {

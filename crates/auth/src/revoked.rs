@@ -54,8 +54,8 @@ impl Revocation {
     }
 
     /// Whether its token has expired anyway. It is kept even so, for the tokens that that one made.
-    pub fn is_over(self) -> bool {
-        matches!(self, Self::Token(id) | Self::Alone(id) if id.is_over(Timestamp::now()))
+    pub fn is_over(self, now: Timestamp) -> bool {
+        matches!(self, Self::Token(id) | Self::Alone(id) if id.is_over(now))
     }
 }
 

@@ -11,7 +11,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tidewater_model::{Code, Result, typed_moment};
+use tidewater_model::{Code, Result, Timestamp, typed_moment};
 
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
                       connect-src 'self'; base-uri 'none'; form-action 'none'; \
@@ -55,14 +55,15 @@ const FILES: &[(&str, &str)] = files![
     "views/top.js",
 ];
 
-pub fn routes() -> Router {
+/// `clock` gives the cluster's time.
+pub fn routes(clock: impl Fn() -> Timestamp + Clone + Send + Sync + 'static) -> Router {
     // The page reads which view it is from its own address.
     let page = get(async || serve("text/html; charset=utf-8", PAGE));
     let views = ["/console", "/console/", "/console/{view}", "/console/db/{name}"];
     (views.into_iter().fold(Router::new(), |router, view| router.route(view, page.clone())))
         .route("/", get(async || Redirect::temporary("/console")))
         .route("/console/files/{*name}", get(file))
-        .route("/console/moment", get(moment))
+        .route("/console/moment", get(async move |Query(typed)| moment(typed, clock())))
 }
 
 async fn file(Path(name): Path<String>) -> Result<Response> {
@@ -95,9 +96,11 @@ struct Typed {
 }
 
 /// Reads a moment as the command line does, in the user's zone and by the cluster's clock.
-async fn moment(Query(Typed { text, zone }): Query<Typed>) -> Result<Json<Value>> {
-    let now = jiff::Timestamp::now().in_tz(&zone).map_err(|_| {
-        Code::BadRequest.error(format!("this node doesn't know the time zone {zone}: pick another"))
-    })?;
+fn moment(Typed { text, zone }: Typed, now: Timestamp) -> Result<Json<Value>> {
+    let now =
+        jiff::Timestamp::from_microsecond(now.0).and_then(|it| it.in_tz(&zone)).map_err(|_| {
+            Code::BadRequest
+                .error(format!("this node doesn't know the time zone {zone}: pick another"))
+        })?;
     Ok(Json(json!({"moment": typed_moment::parse(&text, &now)?.to_string()})))
 }

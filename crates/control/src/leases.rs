@@ -113,6 +113,7 @@ impl Control {
                 leases_end_at_lake = min(coalesce(leases_end_at_lake, ?4), ?3 + ?2)
              WHERE id IN (SELECT value FROM json_each(?1))"
         ));
+        // Own clock: it is a second guard beside the catalog's.
         let sql = sql.bind(json(&lost)).bind(wait.as_micros() as u64).bind(Timestamp::now());
         self.catalog().write([sql.bind(Timestamp(i64::MAX))]).await.map(drop)
     }
@@ -124,6 +125,7 @@ impl Control {
             "SELECT coalesce(max(max(leases_end - {CATALOG_CLOCK}, leases_end_at_lake - ?, 0)), 0)
              FROM groups WHERE state != 'retired'"
         ));
+        // Own clock: it is that second guard.
         let sql = sql.bind(Timestamp::now());
         Ok(Duration::from_micros(self.catalog().read(sql, |row| row.get()).await?[0]))
     }

@@ -92,6 +92,7 @@ impl Control {
 pub(crate) fn remarks(profiles: &BTreeMap<NodeId, &Profile>) -> Vec<(String, &'static str)> {
     let mut remarks = Vec::new();
     let all = profiles.values().map(|profile| profile.file.settings.clone());
+    // Own clock: this only words a remark. Each node puts settings in force by the cluster's time.
     let safest = all.reduce(|safest, other| safest.or_safer(&other, Timestamp::now()));
     for (place, (name, holds)) in safest.iter().flat_map(|it| it.described()).enumerate() {
         let values = grouped(profiles, |file| [file.settings.described()[place].1.clone()]);

@@ -175,7 +175,7 @@ impl Control {
             return Err(Code::NotFound.error(format!("there is no region called {region}")));
         }
         if let Some(proof) = proof {
-            // By the machine's own clock, so that a command which runs here is always in time.
+            // Own clock: a command that runs on this machine is then always in time.
             let (keys, now) = (tidewater_net::keys_folder(&config), Timestamp::now());
             tidewater_auth::check_vouch(&keys, region.as_deref(), now, proof)?;
         }

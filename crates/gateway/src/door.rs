@@ -23,7 +23,7 @@ use tidewater_auth::{Authority, MayBeRevoked, Recalled};
 use tidewater_catalog::Router;
 use tidewater_model::config::Role;
 use tidewater_model::limits::REQUEST_BYTES;
-use tidewater_model::{Code, Result, Timestamp};
+use tidewater_model::{Code, Result};
 use tidewater_net::Net;
 use tokio::sync::oneshot;
 use tower::ServiceExt;
@@ -185,7 +185,7 @@ impl Door {
             let grant = self.authority.verify(access::token(uri.path(), request.headers()))?;
             check(&grant)?;
             if self.authority.lacks_edge_lease() {
-                let is_new = Timestamp::now().since(grant.issued_at) < self.lease;
+                let is_new = self.authority.now().since(grant.issued_at) < self.lease;
                 match access::without_lease(uri.path()) {
                     WithoutLease::PassedOn => {}
                     WithoutLease::NewToken | WithoutLease::NewTokenOrProof if is_new => {}

@@ -74,6 +74,7 @@ impl PositionText {
 /// The `Date` header, which each thread writes out once a second.
 pub fn with_date<T>(read: impl FnOnce(&HeaderValue) -> T) -> T {
     thread_local!(static DATE: RefCell<Option<(u64, HeaderValue)>> = const { RefCell::new(None) });
+    // Own clock: HTTP asks for the server's date, and no node reads it.
     let now = SystemTime::now();
     let second = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
     DATE.with_borrow_mut(|date| {

@@ -24,6 +24,7 @@ const FILE: &str = "revoked-1";
 const MOST: usize = 1_000_000;
 const PAGE: usize = 4096;
 const ANSWER_TIME: Duration = Duration::from_secs(2);
+const DISK_TIME: Duration = Duration::from_secs(10);
 const GOSSIP_TIME: Duration = Duration::from_secs(1);
 const ASK_AGAIN_TIME: Duration = Duration::from_millis(200);
 
@@ -39,7 +40,7 @@ struct Shared {
     run: u64,
     known: Mutex<Known>,
     /// How much of the list is in the file.
-    stored: tokio::sync::Mutex<usize>,
+    stored: Arc<tokio::sync::Mutex<usize>>,
 }
 
 #[derive(Default)]
@@ -88,7 +89,8 @@ impl Revocations {
     }
 
     fn has_in_force(&self, count: usize) -> bool {
-        let counts = |it: &&Revocation| !it.is_over() && !matches!(it, Revocation::Erased(_));
+        let now = self.0.authority.now();
+        let counts = |it: &&Revocation| !it.is_over(now) && !matches!(it, Revocation::Erased(_));
         let list = &self.0.known.lock().list;
         list.len() >= count && list.iter().filter(counts).count() >= count
     }
@@ -140,10 +142,21 @@ impl Revocations {
         self.0.known.lock().list.iter().skip(count).take(PAGE).copied().collect()
     }
 
-    /// They hold at once, and are on disk when this succeeds.
+    /// They hold at once, and are on disk when this succeeds. A disk that hangs is given them later.
     pub async fn take(&self, revocations: Vec<Revocation>) -> Result<()> {
         self.learn(revocations);
-        let mut stored = self.0.stored.lock().await;
+        let (this, give_up) = (self.clone(), tokio::time::Instant::now() + DISK_TIME);
+        let hangs = || Code::Unavailable.error("this node's disk hangs");
+        let turn = tokio::time::timeout_at(give_up, self.0.stored.clone().lock_owned()).await;
+        let storing = tokio::spawn(this.store(turn.map_err(|_| hangs())?));
+        tokio::time::timeout_at(give_up, storing)
+            .await
+            .ok()
+            .and_then(|it| it.ok())
+            .ok_or_else(hangs)?
+    }
+
+    async fn store(self, mut stored: tokio::sync::OwnedMutexGuard<usize>) -> Result<()> {
         let new: Vec<_> =
             self.0.known.lock().list[*stored..].iter().map(|it| it.to_string()).collect();
         lines::append(&self.0.file, &new).await?;

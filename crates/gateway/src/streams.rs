@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_auth::Authority;
 use tidewater_live::events::{self, MEDIA_TYPE};
-use tidewater_model::{Code, Error, Result, Timestamp};
+use tidewater_model::{Code, Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 /// Proxies close a connection that is silent for much longer.
@@ -101,7 +101,7 @@ impl Guard {
         let heartbeat = tokio::time::Instant::now() + HEARTBEAT_TIME;
         loop {
             let end = authority.verify(token.as_deref())?.expires_at;
-            let life = end.map_or(HEARTBEAT_TIME, |end| end.since(Timestamp::now()));
+            let life = end.map_or(HEARTBEAT_TIME, |end| end.since(authority.now()));
             let piece = tokio::select! {
                 biased;
                 () = seat.closing() => return Ok(None),

@@ -113,7 +113,7 @@ impl NewToken {
                 ));
                 }
             };
-        Ok((scope, Timestamp::now()))
+        Ok((scope, revocations.authority().now()))
     }
 }
 

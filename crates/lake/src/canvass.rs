@@ -100,12 +100,14 @@ struct Knowledge {
 impl Knowledge {
     fn is_sure(&self) -> bool {
         self.sure_at.is_some_and(|(steady, wall)| {
+            // Own clock: unlike the steady one, it counts a suspension.
             steady.elapsed().max(Timestamp::now().since(wall)) <= LONGEST_GAP
         })
     }
 }
 
 fn now() -> (Instant, Timestamp) {
+    // Own clock: it is compared only with itself.
     (Instant::now(), Timestamp::now())
 }
 

@@ -60,6 +60,7 @@ impl KeptId {
 
     /// A write that fails must not leave the old id.
     pub fn write(&self, id: SnapshotId) {
+        // Own clock: it is compared with the file's own time of change.
         if self.file.write_all_at(&self.encode(id, Timestamp::now()), 0).is_err() {
             drop(self.file.set_len(0));
         }

@@ -61,6 +61,7 @@ impl Options {
             follows: None,
             folder: None,
             find_gap: None,
+            // Own clock: a lake that follows no cluster has no other.
             clock: Arc::new(Timestamp::now),
             patience: Duration::from_secs(10),
             automatic: true,
@@ -84,6 +85,7 @@ impl Options {
     /// The time by which history expires. The cluster's time may be one region's word, and what expires
     /// can't be brought back, so this node's own clock must have come as far.
     pub(crate) fn certainly_past(&self) -> Timestamp {
+        // Own clock: it is the second guard before history expires.
         self.follows.as_ref().map_or_else(|| self.now(), |_| self.now().min(Timestamp::now()))
     }
 

@@ -4,9 +4,9 @@ use crate::Net;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use tidewater_model::NodeId;
 use tidewater_model::config::ClusterConfig;
 use tidewater_model::settings::Settings;
-use tidewater_model::{NodeId, Timestamp};
 
 /// What a node last read in its configuration file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,7 +91,7 @@ impl Net {
     }
 
     fn put_in_force(&self, files: &Files) {
-        let (own, now) = (files.own.settings.clone(), Timestamp::now());
+        let (own, now) = (files.own.settings.clone(), self.now());
         let safest = files.others.values().fold(own, |safest, other| safest.or_safer(other, now));
         let mut config = self.0.config.write();
         if config.settings().described() != safest.described() {

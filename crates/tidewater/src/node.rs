@@ -117,7 +117,9 @@ async fn start(net: Net) -> Result<Option<Running>> {
     }
     let queries = tidewater_analytics::PostgresQueries::default();
     control.report_crashes(crashes);
-    let mut routes = control.routes().merge(tidewater_console::routes());
+    let timed = net.clone();
+    let mut routes =
+        control.routes().merge(tidewater_console::routes(move || timed.now_at_the_catalog()));
     if net.my_config().role == Role::Lake {
         let store = tidewater_store::connect(&net).await?;
         tidewater_lake::check_head_version(&net, &*store).await?;

@@ -44,6 +44,7 @@ fn path_of(revocation: Revocation) -> Path {
 pub async fn keep_up(lake: Lake, revocations: Revocations, mut listing: Option<HashSet<Path>>) {
     let store = lake.store();
     let is_needless = |it| {
+        // Own clock: it is a second guard before a revocation is dropped.
         revocations.authority().is_needless(it, lake.now().min(Timestamp::now()).minus(KEPT_FOR))
     };
     loop {

@@ -113,7 +113,7 @@ pub fn routes(engine: Engine, has_tls: bool) -> axum::Router {
         appendices: appendices::cache(),
     };
     catalog.engine.reader().lake.purge_copies_in(publish::ROOT, sweep::has_rows_from_before);
-    tokio::spawn(sweep::sweep(catalog.store().clone()));
+    tokio::spawn(sweep::sweep(catalog.engine.reader().lake.clone()));
     let of_client = axum::Router::new()
         .route("/namespaces", get(rest::namespaces))
         .route("/namespaces/{app}", get(rest::namespace).head(rest::namespace_exists))

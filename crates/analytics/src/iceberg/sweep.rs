@@ -8,16 +8,16 @@ use super::series;
 use futures::{StreamExt, TryStreamExt, future::ready};
 use object_store::ObjectStore;
 use object_store::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
+use tidewater_lake::Lake;
 use tidewater_model::{SnapshotId, Timestamp, check_name};
 
 pub(super) const KEPT_TIME: Duration = Duration::from_secs(3600);
 
-pub async fn sweep(store: Arc<dyn ObjectStore>) {
+pub async fn sweep(lake: Lake) {
     loop {
         tokio::time::sleep(KEPT_TIME / 4).await;
-        delete_before(&*store, Timestamp::now().minus(KEPT_TIME)).await;
+        delete_before(&**lake.store(), lake.now().minus(KEPT_TIME)).await;
     }
 }
 

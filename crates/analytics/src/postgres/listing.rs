@@ -97,7 +97,7 @@ impl Default for Lister {
 impl Lister {
     pub async fn list(&self, engine: &Engine, app: &AppAt) -> Result<Vec<Relation>> {
         let (version, mut all) = (&app.app.version, Vec::new());
-        let is_recent = Timestamp::now().since(app.view.time) < REUSE * VIEW_TIME;
+        let is_recent = engine.reader().lake.now().since(app.view.time) < REUSE * VIEW_TIME;
         for relation @ (schema, kind, table) in Vec::from_iter(app.relations()) {
             let (key, began) = ((version.app, version.published_at, table.id), Instant::now());
             let may_reuse = kind != Kind::History && is_recent;

@@ -193,6 +193,7 @@ impl Server {
         self.loops.iter_mut().for_each(Loop::collect_inputs);
         let steady = self.outside.started.elapsed();
         let boot_clock_ahead_by = boot_clock().saturating_sub(steady);
+        // Own clock: the core corrects it by the cluster's time.
         let time = Time { now: Now { steady, wall: Timestamp::now() }, boot_clock_ahead_by };
         self.loops.iter_mut().for_each(|it| it.feed(&time, &mut self.outside));
     }

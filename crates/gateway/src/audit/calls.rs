@@ -87,6 +87,7 @@ impl Audited {
         call: impl Future<Output = Result<Response>>,
     ) -> Result<Response> {
         let Self { mut entry, caller, query } = self;
+        audit.date(&mut entry);
         let mut asked = Map::from_iter(query.into_iter().map(|(key, text)| (key, text.into())));
         if takes_body(&entry) && !body.trim_ascii().is_empty() {
             // A handler would also take its fields as an array, in which they have no names.

@@ -69,11 +69,11 @@ enum Outcome {
 }
 
 impl Entry {
+    /// It gets its time and its id from the [`Audit`] that records it.
     pub fn new(action: &str, caller: &Grant) -> Self {
-        let time = Timestamp::now();
         Self {
-            id: format!("{}{:08x}", first_id_at(time), rand::random::<u32>()),
-            time: time.to_string(),
+            id: String::new(),
+            time: String::new(),
             action: action.into(),
             who: Who { id: caller.id, name: caller.name(), scope: caller.scope.to_string() },
             db: None,
@@ -161,8 +161,18 @@ impl Audit {
         });
     }
 
+    /// Dates a new entry by the cluster's time. One that is recorded again keeps its date.
+    fn date(&self, entry: &mut Entry) {
+        if entry.id.is_empty() {
+            let time = self.0.router.net().now_at_the_catalog();
+            entry.id = format!("{}{:08x}", first_id_at(time), rand::random::<u32>());
+            entry.time = time.to_string();
+        }
+    }
+
     /// Returns once the entry would survive the loss of this node.
-    pub async fn record(&self, entry: Entry) -> Result<()> {
+    pub async fn record(&self, mut entry: Entry) -> Result<()> {
+        self.date(&mut entry);
         match self.0.copies.submit(tidewater_catalog::json(&entry)).await {
             Err(error) if !URGENT.contains(&&*entry.action) => Err(error),
             _ => self.record_here(entry).await,

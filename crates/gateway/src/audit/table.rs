@@ -44,7 +44,7 @@ fn insertion(entries: &[String]) -> Sql {
 ///
 /// A stamp's row has no action, and passes for a refused entry, so it is never listed.
 pub async fn hand_over(router: &Router, entries: &[String], last: Timestamp) -> Result<Timestamp> {
-    let next = Timestamp::now().max(Timestamp(last.0 + 1));
+    let next = router.net().now().max(Timestamp(last.0 + 1));
     let stamp = Sql::new(
         "REPLACE INTO audit (id, action, entry)
          SELECT ?1, '', json_object('outcome', 'refused', 'stamp', ?2)
