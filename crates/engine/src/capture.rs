@@ -2,6 +2,7 @@
 //!
 //! All that a rollback must undo is in one [`Mark`], and each savepoint keeps a copy.
 
+use crate::earlier_types::EarlierTypes;
 use crate::shape::Shape;
 use crate::sqlite::RowChange;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub struct Capture {
     pub lens: Option<Arc<Lens>>,
     pub mode: Mode,
     pub checks: Checks,
+    pub earlier_types: EarlierTypes,
     pub now: Mark,
     /// A virtual table's settings changed. It may remember that even after a rollback.
     pub reconfigured: bool,
@@ -116,7 +118,7 @@ impl Capture {
             && self.now.breach.is_none()
             && table.id.belongs_to_app()
         {
-            self.now.breach = first_breach(lens, table, change);
+            self.now.breach = first_breach(lens, &mut self.earlier_types, table, change);
         }
         if change.is_blob_write() {
             self.now.overwritten.push((table.id, change.old_rowid));
@@ -252,12 +254,18 @@ fn values_at<'v>(
     Some([old.collect::<Option<_>>()?, new.collect::<Option<_>>()?])
 }
 
-fn first_breach(lens: &Lens, table: &Captured, change: &RowChange<'_>) -> Option<Error> {
+fn first_breach(
+    lens: &Lens,
+    earlier: &mut EarlierTypes,
+    table: &Captured,
+    change: &RowChange<'_>,
+) -> Option<Error> {
     let columns = if change.op == Op::Delete { 0 } else { table.columns.len() };
     (0..columns).filter(|&column| is_stored(table, column)).find_map(|column| {
         let value = change.new_value(column)?;
         let breach = lens.check(table, column, value, change.depth()).err()?;
-        (change.op == Op::Insert || change.old_value(column) != Some(value)).then_some(breach)
+        let is_new = change.op == Op::Insert || change.old_value(column) != Some(value);
+        (is_new && !earlier.allow(table, column, value)).then_some(breach)
     })
 }
 

@@ -17,6 +17,7 @@ mod copy;
 mod crashes;
 mod creation;
 mod draft;
+mod earlier_types;
 mod emptiness;
 mod engine;
 mod examination;

@@ -224,6 +224,7 @@ fn rules(request: &SqlRequest, context: &Context<'_>) -> Rules {
         later_upgrade: None,
         reads_newest: request.version.is_none(),
         locked,
+        loads_into: context.app.filter(|_| is_load(request)).cloned(),
         mends,
         // A node of 0.5.0 doesn't say that a request is a push.
         may_mark: request.session.is_of_push() || context.cluster_version.0 < 5,

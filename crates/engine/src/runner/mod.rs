@@ -84,6 +84,8 @@ pub struct Rules {
     /// The client names no version, so even its reads must come after that upgrade.
     pub reads_newest: bool,
     pub locked: bool,
+    /// The database's app, in a restore or an import. Those rows may be of any of its versions.
+    pub loads_into: Option<App>,
     /// The operator may run DDL despite a lock, as the database's upgrade has failed.
     pub mends: bool,
     /// Whether it may move phones' marks.

@@ -46,6 +46,7 @@ impl Runner<'_, '_> {
         }
         let mut capture = self.host.capture.borrow_mut();
         capture.mode = if statement.kind == Kind::Ddl { Mode::KnownTables } else { Mode::On };
+        capture.earlier_types.app.clone_from(&self.rules.loads_into);
         capture.checks = match (self.rules.locked, in_transaction) {
             (true, _) => Checks::Enforce,
             (false, true) => Checks::Remember,

@@ -229,8 +229,11 @@ fn copies_are_exact_and_a_failed_one_leaves_nothing() {
     let all = "SELECT * FROM jobs, visits ORDER BY id, job";
     assert_eq!(client.sql("copy", all).unwrap(), client.sql("acme", all).unwrap());
 
-    // A fork may keep values from before a lock. An import is a new write, and may not.
+    // A fork may keep values from before a lock. An import may have only the types that some version allowed.
     client.put("/v1/apps/field/versions/3", json!({"sql": "", "locked": true})).unwrap();
+    assert!(create(&["retyped", "--app", "field", "--from", &new]).status.success());
+    assert_eq!(client.sql("retyped", all).unwrap(), client.sql("acme", all).unwrap());
+    Plain::open(&new).run("UPDATE jobs SET meter = x'07' WHERE id = 3").unwrap();
     assert!(refusal(&["late", "--app", "field", "--from", &new]).contains("SCHEMA_LOCKED"));
     assert!(create(&["late", "--from", &format!("acme@{first}")]).status.success());
     let fork = client.sql("late/schema/1", "SELECT * FROM jobs").unwrap();
