@@ -636,6 +636,13 @@ impl TableReport {
                 Ok(())
             })?;
         }
+        for at in overwritten.clone() {
+            if let Some(was) = old_columns[at]
+                && is_backfilled([(before, old, was), (after, new, columns[at])])?
+            {
+                overwritten.remove(&at);
+            }
+        }
         self.overwrites |= !overwritten.is_empty();
         if may_be_unpaired && unpaired.values().all(|count| *count == 0) {
             overwritten.retain(|at| !values.contains(at) && !key.is_empty());
@@ -669,6 +676,18 @@ fn last_names<'a>(
     }
     let tables = last.tables.iter().filter(|it| ids.contains(&it.id));
     tables.map(|it| owner_name(it).into()).collect()
+}
+
+/// Whether a column that had no values has been computed for every row. A mark such as a soft delete's is
+/// the same in all rows, or missing from some.
+fn is_backfilled([old, new]: [(&Connection, &Table, &Column); 2]) -> Result<bool> {
+    let holds = |(file, table, column): (&Connection, &Table, &Column), test: &str| {
+        let (column, table) = (name(column), quote(&table.name));
+        let sql = format!("SELECT {test} FROM (SELECT {column} AS cell FROM {table} NOT INDEXED)");
+        file.query_row(&sql, [], |row| row.get::<_, bool>(0)).map_err(failed)
+    };
+    Ok(holds(old, "count(cell) = 0")?
+        && holds(new, "count(cell) = count(*) AND min(cell) IS NOT max(cell)")?)
 }
 
 fn blank_keys((file, table): (&Connection, &Table)) -> Result<u64> {
