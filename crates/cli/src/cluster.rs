@@ -138,27 +138,32 @@ fn describe_progress(progress: &Value) -> Option<String> {
 }
 
 /// The call doesn't wait for a long lease itself, so it is made again when that has ended.
-fn post_to_the_end(remote: &Remote, body: &Value) -> Result<Value> {
+fn post_to_the_end(remote: &Remote, mut body: Value) -> Result<Value> {
     loop {
         let reply = remote.watching(PATH, describe_progress, || remote.post(PATH, body.clone()));
         let failure = reply.as_ref().err().and_then(|error| error.downcast_ref::<Failure>());
-        if !failure.is_some_and(|it| it.is(Code::OutcomeUnknown)) || !outwait_leases(remote) {
+        let is_unfinished = failure.is_some_and(|it| it.is(Code::OutcomeUnknown));
+        let Some(groups) = is_unfinished.then(|| outwait_leases(remote)).flatten() else {
             return reply;
+        };
+        // Nobody has agreed to delete the databases of a group that is lost meanwhile.
+        if body["yes"] == true && body.get("only").is_none() {
+            body["only"] = groups;
         }
     }
 }
 
-/// Says whether there were any to wait for.
-fn outwait_leases(remote: &Remote) -> bool {
-    let mut has_waited = false;
+/// If there were any to wait for, it gives the groups that the write-off had at first.
+fn outwait_leases(remote: &Remote) -> Option<Value> {
+    let mut groups = None;
     while let Some(progress) =
         remote.get(PATH).ok().filter(|it| !seconds(&it["wait_seconds"]).is_zero())
     {
         describe_progress(&progress).inspect(|text| remote.remark(text));
         std::thread::sleep(seconds(&progress["wait_seconds"]).min(WAIT_GAP));
-        has_waited = true;
+        groups.get_or_insert(progress["groups"].clone());
     }
-    has_waited
+    groups
 }
 
 fn write_off(remote: &Remote, recover_to: &[String], yes: bool, switched_off: bool) -> Result<()> {
@@ -169,7 +174,7 @@ fn write_off(remote: &Remote, recover_to: &[String], yes: bool, switched_off: bo
          to delete them"
     );
     let body = json!({"recover_to": recover_to, "yes": yes || recover_to.is_empty(), "switched_off": switched_off});
-    let reply = post_to_the_end(remote, &body)?;
+    let reply = post_to_the_end(remote, body)?;
     remote.show(&reply, |reply| {
         let [groups, all, recovered, resumed] =
             ["groups", "databases", "recovered", "resumed"].map(|key| list(&reply[key]));

@@ -19,7 +19,7 @@ impl Control {
     pub async fn close_lost_groups(
         &self,
         recover_to: &[String],
-        may_delete: bool,
+        may_delete: impl Fn(&[GroupId]) -> bool,
         given_up: &BTreeSet<GroupId>,
     ) -> Result<Vec<GroupId>> {
         let layout = self.layout().await?;
@@ -51,11 +51,17 @@ impl Control {
             layout.destinations(&route.region, recover_to)?;
         }
         let lost: Vec<_> = lost.map(|route| route.group).collect();
-        if !lost.is_empty() && recover_to.is_empty() && !may_delete {
-            return Err(Code::BadRequest.error(
-                "nothing was changed: give `recover_to` to keep the lost groups' databases, or \
-                 `\"yes\": true` to delete them",
-            ));
+        if !lost.is_empty() && recover_to.is_empty() && !may_delete(&lost) {
+            return Err(Code::BadRequest.error(match may_delete(&[]) {
+                true => {
+                    "nothing was deleted, as more groups have been lost since you agreed to that: \
+                         run this again, with --recover-to to keep their databases"
+                }
+                false => {
+                    "nothing was changed: give `recover_to` to keep the lost groups' databases, or \
+                 `\"yes\": true` to delete them"
+                }
+            }));
         }
         // Each of them takes the whole timeout not to answer, and a region has dozens.
         let ask = async |id: GroupId| self.group_status(id, Timeouts::STATUS).await.map(|_| id);

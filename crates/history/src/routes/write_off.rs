@@ -1,4 +1,4 @@
-//! `POST /v1/lake/write-off` with `{"recover_to"?: [REGION], "yes"?, "switched_off"?}`, which needs an
+//! `POST /v1/lake/write-off` with `{"recover_to"?: [REGION], "yes"?, "only"?, "switched_off"?}`, which needs an
 //! admin's token.
 //!
 //! Gives up on every group of which a majority has been declared dead, so that history can be
@@ -44,6 +44,8 @@ pub(super) struct Options {
     /// Consent to delete the databases, if there is nowhere to recover them to or they can't be rebuilt.
     #[serde(default)]
     yes: bool,
+    /// Limits `yes` to these groups, since more may be lost while a caller waits for leases.
+    only: Option<Vec<GroupId>>,
     #[serde(default)]
     switched_off: bool,
 }
@@ -58,12 +60,15 @@ pub(super) async fn get(State(history): State<History>) -> Result<Json<Value>> {
 
 pub(super) async fn post(
     State(history): State<History>,
-    Body(Options { recover_to, yes, switched_off }): Body<Options>,
+    Body(Options { recover_to, yes, only, switched_off }): Body<Options>,
 ) -> Result<Json<Value>> {
     let control = &history.0.control;
     control.check_open(&recover_to).await?;
     let given_up = history.0.lake.head().await?.being_written_off().collect();
-    let lost = control.close_lost_groups(&recover_to, yes, &given_up).await?;
+    let is_agreed = |lost: &[GroupId]| {
+        yes && only.as_ref().is_none_or(|only| lost.iter().all(|it| only.contains(it)))
+    };
+    let lost = control.close_lost_groups(&recover_to, is_agreed, &given_up).await?;
     if !lost.is_empty() {
         let unfinished = |error: Error| match error.code {
             Code::OutcomeUnknown => error,
@@ -73,7 +78,12 @@ pub(super) async fn post(
             )),
         };
         write_off(
-            WriteOff { history: &history, lost: &lost, recover_to: &recover_to, may_delete: yes },
+            WriteOff {
+                history: &history,
+                lost: &lost,
+                recover_to: &recover_to,
+                may_delete: is_agreed(&lost),
+            },
             switched_off,
         )
         .await
@@ -297,7 +307,11 @@ impl WriteOff<'_> {
                 resumed.push((listing.db, *lost_after));
                 continue;
             }
-            let held = database.as_ref().filter(|_| !self.lost.contains(&listing.home));
+            // Either of the two may have missed its last move.
+            let is_later = |it: &&Database| {
+                !self.lost.contains(&listing.home) || it.position().epoch > listing.epoch
+            };
+            let held = database.as_ref().filter(is_later).filter(|it| !it.region.is_empty());
             let region = held.map(|it| it.region.clone()).or(control.region_of(listing.home));
             by_region
                 .entry(region.unwrap_or_default())

@@ -3,6 +3,7 @@
 cases! {
     leak_edge_with_a_slow_clock_takes_expired_tokens,
     leak_token_made_in_a_lost_time_reads_all_the_past,
+    leak_token_that_is_made_at_a_fast_clock_outlives_its_life_at_every_node,
     loss_catalog_of_one_edge_founds_a_cluster,
     loss_interrupted_reseed_forgets_the_homes_catalog,
     loss_interrupted_reseed_leaves_a_backups_catalog_unmerged,
@@ -67,6 +68,7 @@ cases! {
     stop_interrupted_write_off_strands_databases,
     stop_edge_put_back_from_when_it_was_drained_never_rejoins,
     stop_last_member_of_a_written_off_group_may_never_stop_and_fails_status,
+    stop_locked_app_cannot_undo_a_delete_after_a_retype,
     stop_member_from_before_a_rebuild_joins_the_new_log,
     stop_newest_folders_are_refused_for_the_idle_groups,
     stop_one_schema_blocks_write_off_of_region,
