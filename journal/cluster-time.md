@@ -6,7 +6,7 @@ region whose clocks were fast for a moment dated its writes ahead until that tim
 
 **Design.** The cluster's time is the median of the clocks of the catalog's voters. Every node asks each of them once a
 second, and keeps an interval for each against its own steady clock. Answers are intersected, so one quick round trip in
-either direction is enough, and intervals widen by 200 ppm meanwhile (50 until [the steady clock ceased to follow NTP](bugs/ntp-slews-the-steady-clock.md)). `model/src/clock.rs` is the state, which the simulation runs.
+either direction is enough, and intervals widen by 50 ppm meanwhile, and by [what NTP slews](bugs/ntp-slews-the-steady-clock.md). `model/src/clock.rs` is the state, which the simulation runs.
 An edge's core and a lake node see only the corrected time, so nothing behind them had to change, and `head` needed no second time.
 
 | Question | Chosen | Passed over, on paper |

@@ -13,8 +13,15 @@ Links closed 53 times in 40 s, and writes got `OUTCOME_UNKNOWN`.
 
 **Nearly missed:** An edge keeps this clock as an offset from its own age. The raw clock can fall behind that age, so it starts at a year.
 
-**Cost:** The raw clock lacks NTP's correction of the crystal's rate, so an interval now widens by 200 ppm and not 50. That adds up to 0.3 ms to the uncertainty between two measurements.
-A reading takes three calls to the vDSO in place of one.
+**A bug of the first fix:** Its tester slewed all machines alike, as happens when their one source is put right. The cluster's time then runs at the slewed rate, so the raw clock
+was the wrong one to carry it forward by, and right clocks were "corrected" by up to 90 ms. 0.5.0 had that right. Neither clock serves alone, so an interval now covers both: it widens on one side by
+what the node's own clock has been slewed. A wrong clock is slewed towards the right time, so it is corrected by the other side, which stays exact. That also covers NTP's correction of the crystal's rate,
+for which the first fix had raised the drift to 200 ppm.
+
+**What is left:** A node that is not slewed, while the median voter is, goes by a time that is up to a second's slew old. So it did before.
+
+**Cost:** A reading takes three calls to the vDSO in place of one.
 
 **Tests:** `loss_written_off_home_outlives_its_lease_while_ntp_slews_one_clock`, `wrong_read_at_a_time_lacks_acknowledged_writes_while_ntp_slews_one_clock` and
 `promise_ntp_slewing_one_clock_keeps_closing_links_and_fails_writes`. The tester's first two libraries left `CLOCK_MONOTONIC` alone, which no kernel does, and which reads as a suspension. All three cases use its third.
+`wrong_read_at_a_time_lacks_acknowledged_writes_while_ntp_slews_all_clocks_alike` is for the first fix's bug.

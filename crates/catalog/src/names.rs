@@ -18,6 +18,8 @@ const NAMES_IN_A_BATCH: usize = 1000;
 const BATCHES_AT_ONCE: usize = 4;
 /// How long those who can do without the catalog leave it alone, once it has kept one waiting.
 const LEFT_ALONE: Duration = Duration::from_secs(5);
+/// A region's edges are asked only after this, since all of them must be.
+const CATALOGS_HEAD_START: Duration = Duration::from_secs(1);
 
 /// One of the databases that have had a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -154,6 +156,28 @@ impl Router {
                 Ok(home)
             }
             _ => self.find_fresh(name).await,
+        }
+    }
+
+    /// For a name whose home no longer has the database `gone`. If the catalog is slow to answer, another
+    /// database of that name in this region will do.
+    pub(crate) async fn find_again(&self, name: &str, gone: DbId) -> Result<Home> {
+        let nearby = async || {
+            let home = self.find_nearby(name).await.ok()?.filter(|home| home.db != gone)?;
+            self.remember(name, home.clone());
+            Some(home)
+        };
+        let in_time = async {
+            tokio::time::sleep(CATALOGS_HEAD_START).await;
+            nearby().await
+        };
+        tokio::select! {
+            biased;
+            found = self.find_fresh(name) => match found {
+                Err(error) if error.code == Code::Unavailable => nearby().await.ok_or(error),
+                found => found,
+            },
+            Some(home) = in_time => Ok(home),
         }
     }
 

@@ -219,7 +219,7 @@ impl Router {
                 }
                 Err(Miss::Failed(error)) if error.code == Code::NotFound => {
                     self.forget(name);
-                    let found = Box::pin(self.find_fresh(name)).await;
+                    let found = Box::pin(self.find_again(name, home.db)).await;
                     let found = found.map_err(|error| attempts.fail(error))?;
                     if found.db == home.db && [first, home.group()].contains(&found.group()) {
                         return Err(attempts.fail(Box::pin(self.explain(home, call, error)).await));
@@ -309,7 +309,7 @@ impl Router {
                 Ok(Ok(reply)) => return Ok((reply, net.me())),
                 Ok(Err(Refusal::Failed(error))) if error.code == Code::NotFound => {
                     self.forget(name);
-                    (Some(self.find_fresh(name).await?), error)
+                    (Some(Box::pin(self.find_again(name, home.db)).await?), error)
                 }
                 Ok(Err(Refusal::Failed(error))) => return Err(error),
                 Err(error @ CallError::Unknown) => {

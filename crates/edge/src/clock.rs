@@ -8,7 +8,7 @@ use crate::Core;
 use crate::env::{CallId, Env, Reply};
 use std::time::Duration;
 use tidewater_model::Timestamp;
-use tidewater_model::clock::{Interval, NARROW};
+use tidewater_model::clock::{Interval, NARROW, SLEW};
 use tidewater_model::planted::planted;
 use tidewater_replication::Now;
 
@@ -18,6 +18,8 @@ const LONGEST_HOLD: Duration = NARROW.saturating_mul(2);
 #[derive(Default)]
 pub(crate) struct Clock {
     measured: Option<Interval>,
+    /// The steady clock at the first tick after that was set, and how far the boot clock was ahead of it.
+    measured_at: Option<(Duration, Duration)>,
     /// As of the last tick at which it was narrow.
     narrow: Option<Interval>,
     /// While this is set, replies are held until then, by the steady clock.
@@ -28,7 +30,14 @@ pub(crate) struct Clock {
 impl Clock {
     pub fn correct(&mut self, now: Now, boot_clock_ahead_by: Duration) -> Now {
         let Some(known) = self.measured else { return now };
-        let known = Interval { at: now.steady, ..known.moved_to(now.steady + boot_clock_ahead_by) };
+        let (then, was_ahead_by) =
+            *self.measured_at.get_or_insert((now.steady, boot_clock_ahead_by));
+        // NTP slews the steady clock, and not the boot clock. More than it can do is a suspension.
+        let most = (now.steady.saturating_sub(then) / SLEW).as_micros() as i64;
+        let gained = was_ahead_by.as_micros() as i64 - boot_clock_ahead_by.as_micros() as i64;
+        let known = known.moved_to(now.steady + boot_clock_ahead_by);
+        let known =
+            Interval { at: now.steady, ..known.allowing_for_slew(gained.clamp(-most, most)) };
         self.narrow = Some(known).filter(Interval::is_narrow).or(self.narrow);
         Now { wall: known.correct(now.wall), ..now }
     }
@@ -66,6 +75,6 @@ impl Env {
 impl Core {
     /// It is measured against the clock that counts a suspension, and holds from the next tick on.
     pub fn set_cluster_time(&mut self, measured: Option<Interval>) {
-        self.env.clock.measured = measured;
+        (self.env.clock.measured, self.env.clock.measured_at) = (measured, None);
     }
 }

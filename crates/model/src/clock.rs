@@ -12,8 +12,10 @@ use std::time::Duration;
 
 /// An interval up to this wide is waited out, which takes no longer than a commit does anyway.
 pub const NARROW: Duration = Duration::from_millis(2);
-/// A steady clock, which NTP doesn't correct, is out by less than one part in this many.
-const DRIFT: u32 = 5_000;
+/// Two clocks that NTP isn't slewing differ in rate by less than one part in this many.
+const DRIFT: u32 = 20_000;
+/// Linux lets NTP change a clock's rate by less than one part in this many.
+pub const SLEW: u32 = 9;
 /// Commit times never fall, so a time that is further ahead than this could not be taken back.
 const LONG_WAY_AHEAD: Duration = Duration::from_secs(10);
 
@@ -48,6 +50,14 @@ impl Interval {
         // A microsecond more makes up for rounding.
         let drift = span / DRIFT + Duration::from_micros(1);
         Self { at, early: shift(self.early).minus(drift), late: shift(self.late).plus(drift) }
+    }
+
+    /// For a node whose own clock NTP has made gain this much on the steady one, or lose. The other
+    /// clock may have been slewed alike, as when they share a source, or not at all.
+    #[must_use]
+    pub fn allowing_for_slew(self, gained_micros: i64) -> Self {
+        let early = Timestamp(self.early.0 + gained_micros.min(0));
+        Self { early, late: Timestamp(self.late.0 + gained_micros.max(0)), ..self }
     }
 
     /// The nearest to a node's own time that may be the cluster's.
@@ -92,6 +102,11 @@ impl Clocks {
         });
         // If both can't be true, that clock has been set.
         self.heard.insert(node, both.filter(|it| it.early <= it.late).unwrap_or(heard));
+    }
+
+    /// As [`Interval::allowing_for_slew`], for all that it has heard so far.
+    pub fn allow_for_slew(&mut self, gained_micros: i64) {
+        self.heard.values_mut().for_each(|it| *it = it.allowing_for_slew(gained_micros));
     }
 
     /// A node's `own` time, but no later than half of all the clocks that it knows, counting its own. It
@@ -227,6 +242,18 @@ mod tests {
     }
 
     #[test]
+    fn a_slewed_clock_is_left_alone_if_the_voters_are_slewed_alike_and_corrected_if_it_is_wrong() {
+        let second_later =
+            Interval { at: ms(0), early: Timestamp(0), late: Timestamp(0) }.moved_to(ms(1000));
+        for gained in [80_000, -80_000] {
+            let known = second_later.allowing_for_slew(gained);
+            assert_eq!(known.correct(Timestamp(1_000_000 + gained)), Timestamp(1_000_000 + gained));
+            let on_its_way_back = Timestamp(1_000_000 - 50 * gained);
+            assert!(known.correct(on_its_way_back).0.abs_diff(1_000_000) < 100);
+        }
+    }
+
+    #[test]
     fn answers_narrow_the_interval_until_a_clock_is_set_and_silence_widens_it() {
         let (mut clocks, voter) = (Clocks::default(), [(NodeId(1), "a")]);
         let width = |clocks: &Clocks, now| {
@@ -237,7 +264,7 @@ mod tests {
         clocks.hear(NodeId(1), ms(0), ms(50), Timestamp(50_000));
         clocks.hear(NodeId(1), ms(100), ms(150), Timestamp(100_000));
         assert!(width(&clocks, ms(150)) < ms(1));
-        assert!((ms(1440)..ms(1441)).contains(&width(&clocks, ms(3_600_150))));
+        assert!((ms(360)..ms(361)).contains(&width(&clocks, ms(3_600_150))));
         clocks.hear(NodeId(1), ms(200), ms(250), Timestamp(-DAY * 1000));
         assert!(clocks.median(&voter, ms(250), Timestamp(0)).unwrap().late < Timestamp(0));
     }

@@ -6,16 +6,18 @@
 use rustix::time::{ClockId, clock_gettime};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+use tidewater_model::clock::SLEW;
 
 /// What the clock reads as the machine starts. So it is always ahead of the age of a process.
 const AT_BOOT: Duration = Duration::from_secs(365 * 24 * 3600);
-/// Linux lets NTP change the rate of an `Instant` by less than one part in this many.
-const SLEW: u32 = 9;
+
+fn read(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("a time above zero")
+}
 
 /// It runs at the hardware's own rate, and counts suspensions.
 pub fn boot_clock() -> Duration {
     static SUSPENDED_NANOS: AtomicU64 = AtomicU64::new(0);
-    let read = |clock| Duration::try_from(clock_gettime(clock)).expect("a time above zero");
     // NTP slews these two alike. The time between the two readings can only make this too small.
     let suspended = read(ClockId::Boottime).saturating_sub(read(ClockId::Monotonic));
     let suspended = suspended.as_nanos() as u64;
@@ -23,6 +25,11 @@ pub fn boot_clock() -> Duration {
         SUSPENDED_NANOS.fetch_max(suspended, Relaxed);
     }
     AT_BOOT + read(ClockId::MonotonicRaw) + Duration::from_nanos(SUSPENDED_NANOS.load(Relaxed))
+}
+
+/// How far NTP has made the machine's other clocks gain on the [`boot_clock`] since it started.
+pub(crate) fn slewed_micros() -> i64 {
+    read(ClockId::Monotonic).as_micros() as i64 - read(ClockId::MonotonicRaw).as_micros() as i64
 }
 
 /// Returns once the [`boot_clock`] reads at least this.

@@ -1,6 +1,7 @@
 //! Measures this node against the cluster's time. See [`tidewater_model::clock`].
 
-use crate::{Net, Service, boot_clock};
+use crate::boot_clock::{boot_clock, slewed_micros};
+use crate::{Net, Service};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use std::collections::BTreeSet;
@@ -27,6 +28,14 @@ pub(crate) struct Measurements {
     median: Option<Interval>,
     /// The same, even if it is too far ahead to follow.
     undoubted: Option<Interval>,
+    /// What [`slewed_micros`] read when they were last brought up to date.
+    slewed_micros: i64,
+}
+
+impl Measurements {
+    fn as_of_now(&self, known: Interval) -> Interval {
+        known.moved_to(boot_clock()).allowing_for_slew(slewed_micros() - self.slewed_micros)
+    }
 }
 
 impl Net {
@@ -59,7 +68,8 @@ impl Net {
 
     /// The cluster's time, against the [`boot_clock`].
     pub fn cluster_time(&self) -> Option<Interval> {
-        Some(self.0.time.lock().median?.moved_to(boot_clock()))
+        let time = self.0.time.lock();
+        Some(time.as_of_now(time.median?))
     }
 
     /// This node's time, unless that is known not to be the cluster's.
@@ -75,12 +85,12 @@ impl Net {
     /// The time by which 0.3.1's catalog dated tokens, even if this node doesn't follow that.
     pub fn now_at_the_catalog(&self) -> Timestamp {
         let (time, own) = (self.0.time.lock(), Timestamp::now());
-        time.undoubted.map_or(own, |known| known.moved_to(boot_clock()).correct(own))
+        time.undoubted.map_or(own, |known| time.as_of_now(known).correct(own))
     }
 
     pub fn clock_uncertainty(&self) -> Option<Uncertainty> {
         let (time, own) = (self.0.time.lock(), Timestamp::now());
-        let known = time.median.or(time.undoubted)?.moved_to(boot_clock());
+        let known = time.as_of_now(time.median.or(time.undoubted)?);
         let measured = known.uncertainty(own);
         // A node that doubts the voters goes by its own clock, so it may be all that far behind.
         let doubting =
@@ -114,7 +124,9 @@ impl Net {
         let answer = self.call::<_, Answer>(node, Service::Clock, &(), patience).await;
         let (Ok((theirs, voters)), config) = (answer, self.config()) else { return };
         let mut time = self.0.time.lock();
-        let now = boot_clock();
+        let (now, slewed) = (boot_clock(), slewed_micros());
+        let gained = slewed - std::mem::replace(&mut time.slewed_micros, slewed);
+        time.clocks.allow_for_slew(gained);
         time.clocks.hear(node, asked, now, theirs);
         time.voters = time.voters.take().or(voters);
         let region = |id| config.node(id).map_or("", |node| &*node.region);
