@@ -9,6 +9,7 @@ database's changes for each. The answers came too late to be of use, and the che
 
 **Fix:** A member has at most 16 asks under way. A lender has one job for each group in line with its checkpoints, and a queue of 32 with no repeats behind it. It chooses the revision when the job begins,
 and replays only the span's changes. A member that finds no lender also tries its own disk, whose error may have passed. `status` reports a page only once every healthy member has said that it lacks it.
+The fix's tester still got the advice to delete a database while all three disks failed to read. So from cluster version 5 an answer says whether a read failed, and then doesn't count.
 
 In the case, the scan was right 1 s after the damage.
 

@@ -19,23 +19,11 @@ from pathlib import Path
 from typing import Any, Literal
 
 from harness import SKIPPED, Cluster, Failure, Json, Rows, cluster, finish, now
+from open_bugs import OPEN_BUGS
 
 HERE = Path(__file__).resolve().parent
 KITS = HERE / "kits"
 CI_LISTS = HERE.parents[1] / "crates/tidewater/tests/cluster/cases"
-# The open bugs among the cases that CI leaves out, each with the text that it must fail with.
-OPEN_BUGS = {
-    "cluster/stop_update_from_0_1_0_waits_for_a_drained_edge": "until it hears from us-east-1",
-    "overload/stop_region_stays_slow_long_after_a_burst_that_filled_its_queues": "after the burst",
-    "overload/stop_transaction_behind_a_websockets_bulk_load_is_rolled_back": "tx FAILED",
-    "homes/promise_clean_stop_rolls_back_a_chained_transaction": "got CONFLICT",
-    "replicas/promise_leader_that_returns_after_being_declared_dead_fills_parted": "parted/ has",
-    "replicas/stop_returning_edge_rolls_back_one_of_back_to_back_transactions": "got CONFLICT",
-    "recovery/stop_update_on_an_old_store_does_not_resume_with_the_newest": "is ahead of it",
-    "store/stop_shorter_retention_cannot_free_a_store_that_takes_no_put": "the bucket still has",
-    "streams/stop_balancer_takes_half_as_many_listeners": "of 2100 listeners were served",
-    "sync/slow_third_replica_downloads_everything_beside_two_on_slow_links": "where a slow one took",
-}
 
 
 @dataclass(frozen=True)

@@ -128,7 +128,7 @@ impl Clocks {
     ) -> Option<Interval> {
         let undisturbed = self.agreed.map_or(own, |(at, time)| time.plus(now.saturating_sub(at)));
         let median = self.median(voters, now, own.max(undisturbed))?;
-        if median.uncertainty(own).own_clock_is_out_by <= CLOCK_SKEW {
+        if median.late.since(own).max(own.since(median.early)) <= 2 * CLOCK_SKEW {
             self.agreed = Some((now, own));
         }
         Some(median)

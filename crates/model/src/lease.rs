@@ -101,9 +101,10 @@ pub fn pause(left: Duration, length: Duration, failures: u32) -> Duration {
 }
 
 /// How long a write-off that has fenced its groups must wait for an edge, to which neither the lake nor
-/// the catalog has granted anything for `silent_for`. The margin is for clocks that run at different rates.
+/// the catalog has granted anything for `silent_for`. The margin is for the clocks that measure that wait,
+/// which NTP may be speeding up.
 pub fn wait_after_fence(length: Duration, silent_for: Duration) -> Duration {
-    (length + length / 100 + Duration::from_millis(500)).saturating_sub(silent_for)
+    (length + length / crate::clock::SLEW + Duration::from_millis(500)).saturating_sub(silent_for)
 }
 
 /// A time in words, to the second, such as `59m 58s`.
@@ -119,6 +120,11 @@ mod tests {
     const EDGE: NodeId = NodeId(1);
     const fn secs(seconds: u64) -> Duration {
         Duration::from_secs(seconds)
+    }
+
+    #[test]
+    fn a_write_off_outwaits_a_lease_though_its_clock_runs_a_tenth_fast() {
+        assert!(wait_after_fence(secs(3600), Duration::ZERO).div_f64(1.101) > secs(3600));
     }
 
     #[test]

@@ -483,13 +483,16 @@ impl Connection {
         Pending(self, call)
     }
 
+    /// Even while it is idle, so that no write is the first to find that the peer's machine has been switched off.
+    pub fn is_pinged(&self) -> bool {
+        matches!(self.traffic, Traffic::Fast | Traffic::Thread(_))
+    }
+
     /// Gives and asks for signs of life, and closes the connection if they stop coming.
     pub fn tick(&self) {
         let mut state = self.state.lock();
-        // A write must not be the first to find that the peer's machine has been switched off.
-        let takes_writes = matches!(self.traffic, Traffic::Fast | Traffic::Thread(_));
         state.ticks += 1;
-        let is_ping_due = takes_writes && state.ticks.is_multiple_of(TICKS_BETWEEN_PINGS);
+        let is_ping_due = self.is_pinged() && state.ticks.is_multiple_of(TICKS_BETWEEN_PINGS);
         if state.silent_ticks.is_none() && (is_ping_due || !state.waiters.is_empty()) {
             self.signal(&mut state, (Kind::Ping, Service::Node, 0));
         } else if let Some(ticks) = &mut state.silent_ticks {

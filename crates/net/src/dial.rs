@@ -91,7 +91,9 @@ pub(crate) async fn connect(net: Net, connection: Arc<Connection>) {
 
 fn is_answering(net: &Net, peer: NodeId) -> bool {
     let connections = net.0.connections.lock().clone();
-    connections.iter().any(|it| it.next_hop() == peer && it.is_open() && !it.is_silent(net))
+    connections
+        .iter()
+        .any(|it| it.peer == peer && it.is_pinged() && it.is_open() && !it.is_silent(net))
 }
 
 /// Makes way for a new connection once a socket opens, and closes this one when its calls have ended.

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{hash::BuildHasher, io, ops::Range, sync::Arc, time::Duration};
 use tidewater_model::record::Record;
+use tidewater_model::updates::Since;
 use tidewater_model::{DbId, GroupId, NodeId};
 use tidewater_replication::{Disk, LogId};
 
@@ -42,6 +43,9 @@ pub enum Message {
         span: u32,
         revision: u64,
         pages: WholePages,
+        /// A read has failed, so the peer may yet have the others.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        may_have_more: Option<Since<5, bool>>,
     },
     WantRecords {
         queue: u32,
@@ -94,8 +98,16 @@ struct Damage {
     pages: BTreeSet<u32>,
     /// Since when it has been asked for, with no page mended.
     asked_since: Option<Duration>,
-    /// The members whose last answer had none of those pages.
+    /// Whether the last answer had none of those pages.
+    is_hard_to_find: bool,
+    /// The members that could read the span, and have none of them.
     lacking: BTreeSet<NodeId>,
+}
+
+impl Damage {
+    fn is_among(&self, lent: &WholePages) -> bool {
+        lent.numbers().iter().any(|number| self.pages.contains(number))
+    }
 }
 
 #[derive(Default)]
@@ -124,6 +136,21 @@ impl Repairs {
                 metrics::counter!("tidewater_damage_found_total").increment(1);
             }
         }
+    }
+
+    fn note_answer(
+        &mut self,
+        span: (FileId, u32),
+        from: NodeId,
+        pages: &WholePages,
+        may_have_more: bool,
+    ) {
+        let Some(damage) = self.spans.get_mut(&span) else { return };
+        damage.is_hard_to_find = !damage.is_among(pages);
+        match damage.is_hard_to_find && !may_have_more {
+            true => damage.lacking.insert(from),
+            false => damage.lacking.remove(&from),
+        };
     }
 
     fn note_mended(&mut self, file: FileId, span: u32, pages: &[u32]) {
@@ -192,7 +219,7 @@ impl Repairs {
         let (me, peers) = (env.me(), env.peers(replica.id));
         let pages = self.spans.iter().filter_map(|(&(file, span), damage)| {
             let want = Message::WantPages { file, span, revision: stored(&file)?.extent.revision };
-            Some((want, peers.is_empty() || !damage.lacking.is_empty()))
+            Some((want, peers.is_empty() || damage.is_hard_to_find))
         });
         let records = self.segments.values().map(|it| {
             let numbers = it.first.max(confirmed(it.queue))..it.end;
@@ -240,8 +267,9 @@ impl Group {
                 self.repairs.lending.queue(from, message);
                 self.lend_next(env);
             }
-            Message::Pages { file, span, revision, pages } => {
-                self.take_pages(env, from, file, span, revision, pages)
+            Message::Pages { file, span, revision, pages, may_have_more } => {
+                self.repairs.note_answer((file, span), from, &pages, may_have_more.is_some());
+                self.take_pages(env, file, span, revision, pages)
             }
             Message::Committed(ends) => env.raft.learn_committed(self.replica.id, &ends),
             Message::Records { queue, first, records } => {

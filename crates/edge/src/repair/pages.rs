@@ -6,16 +6,17 @@ use crate::env::Env;
 use crate::group::Group;
 use crate::packs::Slot;
 use crate::pages::{Fault, FileId, View, WholePages};
-use tidewater_model::NodeId;
+use tidewater_model::updates::Since;
 use tidewater_replication::Disk;
 
 impl Group {
     pub(super) fn loan_of_pages(&self, file: FileId, span: u32, revision: u64) -> Option<Loan> {
         let backlog = self.replica.backlog_of(file)?;
         let revision = revision.max(self.replica.pages.frozen_revision(file));
-        let packs = self.replica.pages.packs.clone();
+        let (packs, version) =
+            (self.replica.pages.packs.clone(), self.replica.state.cluster_version);
         Some(Box::new(move |disk| {
-            let start = span * SPAN_PAGES;
+            let (start, read_errors) = (span * SPAN_PAGES, disk.read_errors());
             let mut view =
                 View::load_part(packs, &backlog.up_to(revision), start..start + SPAN_PAGES);
             let head = view.head;
@@ -29,29 +30,28 @@ impl Group {
                 numbers.push(number);
             }
             let pages = WholePages::pack(numbers, &bytes);
-            Some(Message::Pages { file, span, revision: head.revision, pages })
+            let may_have_more =
+                Since::new(version, true).filter(|_| disk.read_errors() > read_errors);
+            Some(Message::Pages { file, span, revision: head.revision, pages, may_have_more })
         }))
     }
 
     pub(super) fn take_pages(
         &mut self,
         env: &mut Env,
-        from: NodeId,
         file: FileId,
         span: u32,
         revision: u64,
         pages: WholePages,
     ) {
         let stored = self.replica.state.stored(file.db).filter(|it| it.born == file.born);
-        let Some((stored, damage)) = stored.zip(self.repairs.spans.get_mut(&(file, span))) else {
+        let Some((stored, damage)) = stored.zip(self.repairs.spans.get(&(file, span))) else {
             return;
         };
         // The peer may have the same pages damaged.
-        if !pages.numbers().iter().any(|number| damage.pages.contains(number)) {
-            damage.lacking.insert(from);
+        if !damage.is_among(&pages) {
             return;
         }
-        damage.lacking.remove(&from);
         let (damaged, need) = (damage.pages.clone(), Need::Span(file, span));
         if revision > stored.extent.revision || self.repairs.is_being_written(need) {
             return;

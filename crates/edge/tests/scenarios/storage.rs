@@ -3,6 +3,7 @@
 use crate::fleet::*;
 use tidewater_engine::PAGE_BYTES;
 use tidewater_model::home::{GroupCall, GroupReply};
+use tidewater_model::updates::Spoken;
 use tidewater_model::{Code, DbId, NodeId, Value};
 use tidewater_replication::{Disk, SimDisk};
 
@@ -550,4 +551,20 @@ fn a_page_that_no_member_has_is_reported() {
     fleet.wait(11.0);
     let Ok(GroupReply::Status(status)) = fleet.call(A, GroupCall::Status) else { panic!() };
     assert_eq!(status.unmended, ["db10"]);
+}
+
+#[test]
+fn a_page_that_the_members_only_fail_to_read_is_not_reported() {
+    let mut fleet = Fleet::new();
+    assert!(fleet.call(A, GroupCall::Finalize(Spoken::BUILT.newest)).is_ok());
+    work(&mut fleet);
+    let expected = fleet.contents(A, DB);
+    fleet.restart_group(A);
+    fleet.disks.values().for_each(|disk| disk.fail_reads(true));
+    assert_eq!(code(&fleet.run(A, DB, request("SELECT * FROM t"))), Some(Code::Unavailable));
+    fleet.wait(11.0);
+    let Ok(GroupReply::Status(status)) = fleet.call(A, GroupCall::Status) else { panic!() };
+    assert_eq!(status.unmended, [""; 0]);
+    fleet.disks.values().for_each(|disk| disk.fail_reads(false));
+    assert!(fleet.contents(A, DB) == expected);
 }

@@ -1,4 +1,4 @@
-//! The mark for a test of a bug that is still open. docs/known-issues.md lists each.
+//! The mark for a test of a bug that is still open. The README lists each.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
