@@ -69,6 +69,7 @@ pub use rewrite::{NewPages, Rewrite};
 pub use scratch::{Scratch, ScratchFile, SpilledChanges};
 pub use side::epoch_of;
 
+pub use pragmas::PASS_BACK;
 pub use sqlite::{bound_statement_memory, is_containing_panics, prefetch};
 pub use tidewater_schema::{App, not_rolled_out};
 pub use tidewater_sqlite::stack::with_full_depth;

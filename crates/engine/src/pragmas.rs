@@ -98,11 +98,17 @@ pub struct Settings {
     flipped: u8,
     /// Rows land exactly as given.
     pub loading: bool,
+    passes_back: bool,
 }
+
+/// Among the pragmas of a load's session, it says that the rows lack what the app has dropped. The triggers that
+/// keep that up for older clients then fire.
+pub const PASS_BACK: &str = "pass_back";
 
 impl Settings {
     pub fn from_session(pragmas: &[(String, i64)], loading: bool) -> Self {
-        let mut settings = Self { flipped: 0, loading };
+        let passes_back = loading && pragmas.iter().any(|it| it.0 == PASS_BACK);
+        let mut settings = Self { flipped: 0, loading, passes_back };
         for (name, value) in pragmas {
             if let Some(switch) = SWITCHES.iter().position(|(switch, _)| switch == name) {
                 settings.set(Switch(switch), *value != 0);
@@ -150,6 +156,9 @@ impl Settings {
             tidewater_sqlite::start_loading(connection)?;
             // With the defaults of added columns written out, a row can pass what a client may write.
             connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, i32::MAX)?;
+        }
+        if self.passes_back {
+            tidewater_sqlite::load_passing_back(connection)?;
         }
         Ok(())
     }

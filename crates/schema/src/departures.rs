@@ -7,10 +7,11 @@ use crate::App;
 use crate::copies::named;
 use crate::effects::{Effects, Flow, Lineage};
 use crate::keys::ForeignKey;
-use crate::plan::Plan;
+use crate::links::Links;
+use crate::plan::{KEEPS_IN_STEP, Plan, published_under};
 use crate::virtual_table::VirtualTable;
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Column, ObjectKind, Schema, Table};
 use tidewater_model::{ColumnId, Result, TableId, Version};
@@ -112,12 +113,13 @@ impl App {
         vacated: &[Vacated],
         [client, newest]: [&AppVersion; 2],
     ) -> Result<Vec<Departure>> {
-        let releases = self.path(client.version, newest.version);
-        let releases = Vec::from_iter(releases.filter(|it| self.changes_rows(*it)));
-        let mut tracer =
-            Tracer { app: self, releases, newest: &newest.schema, lineages: BTreeMap::new() };
+        let mut tracer = Tracer::between(self, [client, newest]);
         let mut departures = Vec::new();
         for it in vacated.iter().filter(|it| has(&client.schema, it.place)) {
+            let mut later = self.between(client.version, newest.version);
+            let dropping = later.find(|version| !has(&version.schema, it.place));
+            let under = dropping.map(|it| published_under(&it)).transpose()?;
+            tracer.is_strict = under.is_some_and(|it| it >= KEEPS_IN_STEP);
             let (from, mut heirs) = (it.place, tracer.heirs(it.place)?);
             let is_in_successor = |heir: &Place| it.successors.contains(&heir.0);
             heirs.retain(|place, heir| {
@@ -130,6 +132,45 @@ impl App {
             departures.extend((!heirs.is_empty()).then_some(Departure { from, with_table, heirs }));
         }
         Ok(departures)
+    }
+
+    /// The columns of `client` that stay in `newest`, and whose later copies its triggers may keep up. The
+    /// migrations need not have filled those.
+    pub(crate) fn kept_copies(
+        &self,
+        versions @ [client, newest]: [&AppVersion; 2],
+    ) -> Result<Vec<Departure>> {
+        let (mut tracer, links) = (Tracer::between(self, versions), Links::of(&newest.schema));
+        let triggered =
+            BTreeSet::from_iter(Plan::storage_of(newest)?.triggers.iter().map(|it| it.table));
+        let mut copies = Vec::new();
+        for table in client.schema.tables.iter().filter(|it| triggered.contains(&it.id)) {
+            let values = table.columns.iter().filter(|it| !table.primary_key.contains(&it.id));
+            for from in values.map(|it| (table.id, it.id)).filter(|it| has(&newest.schema, *it)) {
+                let mut heirs = tracer.heirs(from)?;
+                heirs.retain(|_, it| it.is_sure);
+                for [_, to] in links
+                    .all()
+                    .filter(|it| it[0] == from && (it[1].0 == from.0 || links.has(it[1], from)))
+                {
+                    let heir = Heir {
+                        is_sure: true,
+                        copied_in: newest.version,
+                        first: to,
+                        has_rows: false,
+                    };
+                    heirs.entry(to).or_insert(heir);
+                }
+                let is_plain = |id| newest.schema.table(id).is_some_and(|it| !it.shadow);
+                heirs.retain(|it, _| !has(&client.schema, *it) && is_plain(it.0));
+                copies.extend((!heirs.is_empty()).then_some(Departure {
+                    from,
+                    with_table: false,
+                    heirs,
+                }));
+            }
+        }
+        Ok(copies)
     }
 
     /// Whether a table is as `CREATE TABLE … AS SELECT *` leaves it: with all that the original had, and no key.
@@ -151,7 +192,8 @@ impl App {
     ) -> Result<Vec<Departure>> {
         let releases = self.changing_rows(self.first()).take_while(|it| *it <= client.version);
         let (releases, newest) = (releases.collect(), &client.schema);
-        let mut tracer = Tracer { app: self, releases, newest, lineages: BTreeMap::new() };
+        let mut tracer =
+            Tracer { app: self, releases, newest, lineages: BTreeMap::new(), is_strict: true };
         for it in moves.iter_mut().filter(|it| it.heirs.keys().any(|it| has(newest, *it))) {
             let known = tracer.heirs(it.from)?;
             it.heirs.retain(|place, _| !known.contains_key(place));
@@ -209,11 +251,20 @@ struct Tracer<'a> {
     releases: Vec<Version>,
     newest: &'a Schema,
     lineages: BTreeMap<(Version, TableId), Lineage>,
+    /// Whether choosing rows and firing triggers count as copying. Before [`KEEPS_IN_STEP`] they didn't, and
+    /// a drop that was published then must not begin to fail its older clients' writes.
+    is_strict: bool,
 }
 
-impl Tracer<'_> {
+impl<'a> Tracer<'a> {
+    fn between(app: &'a App, [client, newest]: [&'a AppVersion; 2]) -> Self {
+        let releases = app.path(client.version, newest.version).filter(|it| app.changes_rows(*it));
+        let (releases, newest) = (releases.collect(), &newest.schema);
+        Self { app, releases, newest, lineages: BTreeMap::new(), is_strict: true }
+    }
+
     /// Where the releases after the client's take a column's values. A copy that is dropped in its
-    /// turn passes them on. One that stays is an ordinary column, whatever is later computed from it.
+    /// turn passes them on, as a backup does. Any other is an ordinary column, whatever is later computed from it.
     ///
     /// Every copy counts, however many follow it. Nothing tells a repair and then a move from a move and
     /// then an archive.
@@ -221,7 +272,10 @@ impl Tracer<'_> {
         let mut all = Heirs::new();
         for version in self.releases.clone() {
             let (effects, mut filled) = (self.app.effects(version)?, Heirs::new());
-            let holders = all.iter().filter(|it| !has(self.newest, *it.0));
+            let is_backup = |(place, heir): &(&Place, &Heir)| {
+                self.is_strict && self.app.is_backup(from.0, place.0, heir, self.newest)
+            };
+            let holders = all.iter().filter(|it| !has(self.newest, *it.0) || is_backup(it));
             let holders = Vec::from_iter(holders.map(|(place, it)| (*place, Some(*it))));
             for (holder, held) in [(from, None)].into_iter().chain(holders) {
                 let copies = self.copies(version, &effects, holder)?;
@@ -282,12 +336,31 @@ impl Tracer<'_> {
                 // A release that also drops the original has kept whatever it took from that.
                 let is_consulted = || -> Result<bool> {
                     Ok(has(&after.schema, from)
-                        && self.app.only_consults(&after, [from, place], &flow.updates)?)
+                        && self.app.only_consults(
+                            &after,
+                            [from, place],
+                            &flow.updates,
+                            !self.is_strict,
+                        )?)
                 };
                 if place != from && (is_inserted || is_set && !is_consulted()?) {
                     copies.insert(place, is_known.is_some());
                 }
             }
+            // A flag may become the rows of a table, in which no column has its values.
+            let is_chosen = self.is_strict && lineage.is_chosen_by(table.id, from.1);
+            if is_chosen && copies.keys().all(|it| it.0 != table.id) {
+                let ordinary = table.columns.iter().filter(|it| it.generated.is_none());
+                copies.extend(ordinary.map(|it| ((table.id, it.id), false)));
+            }
+        }
+        // Triggers may fill a column that an earlier release has added.
+        for links in
+            [&before, &after].into_iter().filter(|_| self.is_strict).map(|it| Links::of(&it.schema))
+        {
+            let filled = links.all().filter(|[one, to]| *one == from && effects.sets(to.0, to.1));
+            let filled = filled.filter(|[_, to]| !self.app.is_as_old(*to, from, version));
+            copies.extend(filled.map(|[_, to]| (to, true)));
         }
         Ok(copies)
     }

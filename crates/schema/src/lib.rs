@@ -18,6 +18,7 @@ mod formulas;
 mod keys;
 mod later_releases;
 mod lens;
+mod links;
 mod lone_lock;
 mod moves;
 mod names;

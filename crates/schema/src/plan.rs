@@ -25,6 +25,12 @@ const PLAIN: u8 = 5;
 pub const KEYED: u8 = 4;
 /// Before this, a migration kept whole the foreign keys that a withdrawn version had dropped.
 pub const STANDING_DROPS: ClusterVersion = ClusterVersion(3);
+/// Before this, no client fired a trigger that was dropped with a column which it reads, and none passed
+/// writes back.
+pub const FIRES_FORMER_TRIGGERS: ClusterVersion = ClusterVersion(4);
+/// From this on, more counts as a copy, newer clients fire an original's own triggers, and an upgrade obeys the
+/// lock and may convert retyped values.
+pub const KEEPS_IN_STEP: ClusterVersion = ClusterVersion(5);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Plan {

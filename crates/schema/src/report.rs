@@ -1,12 +1,14 @@
 //! What each live version would see, and what could go wrong for it, once migrations are published.
 
 use crate::App;
-use crate::departures::{Departure, name_of};
+use crate::departures::{Departure, column_at, name_of};
 use crate::names::Names;
-use crate::plan::Plan;
-use crate::retyping;
+use crate::plan::{KEEPS_IN_STEP, Plan};
+use crate::sql::affinity::Affinity;
 use crate::sql::definition::ClauseKind;
-use crate::storage::{Storage, StoredTable};
+use crate::sql::quote;
+use crate::storage::{Storage, StoredTable, StoredTrigger};
+use crate::{retyping, seeing};
 use serde::Serialize;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -38,9 +40,46 @@ pub fn outlooks(app: &App, oldest: Version) -> Result<Vec<Outlook>> {
             outlook.compare(&live, &Plan::storage_of(&live)?, newest, &storage);
             outlook.risks.extend(abandoned_writes(app, [&live, newest])?);
         }
+        if live.version == newest.version {
+            outlook.risks.extend(unconverted(app, oldest, newest)?);
+        }
         Ok(outlook)
     };
     app.between(oldest, app.newest()).map(outlook).collect()
+}
+
+/// The columns that releases after `oldest` retype, and whose stored values keep an earlier type.
+fn unconverted(app: &App, oldest: Version, newest: &AppVersion) -> Result<BTreeSet<String>> {
+    let mut risks = BTreeSet::new();
+    for [before, after] in app.steps(oldest, newest.version) {
+        let (had, plan) = (Plan::storage_of(&before)?, Plan::of(&after)?);
+        let converts = after.oldest_live == after.version && plan.cluster_version >= KEEPS_IN_STEP;
+        for place @ (id, column) in seeing::retyped_in(&plan.storage) {
+            let [was, is] = [&had, &plan.storage].map(|it| it.affinity(id, column));
+            let is_converted = converts && !plan.retypes.is_altered(place);
+            let columns = column_at(&before.schema, place).zip(column_at(&newest.schema, place));
+            let Some(((_, old), (table, new))) = columns.filter(|_| was != is && !is_converted)
+            else {
+                continue;
+            };
+            // A migration sees each value as SQLite would have stored it, which is as it was if that loses anything.
+            let (name, other) = (
+                quote(&new.name),
+                match is {
+                    Some(Affinity::Text) => "'integer', 'real'",
+                    Some(Affinity::Real) => "'integer', 'text'",
+                    Some(Affinity::Numeric) => "'real', 'text'",
+                    _ => continue,
+                },
+            );
+            risks.insert(format!(
+                "{}.{} is now {}, but it will read the values that were written as {}. Once no client writes \
+                 those, convert them in a migration: UPDATE {} SET {name} = {name} WHERE typeof({name}) IN ({other})",
+                table.name, new.name, new.declared_type, old.declared_type, quote(&table.name)
+            ));
+        }
+    }
+    Ok(risks)
 }
 
 /// The tables and columns whose writes by a live version a later release has abandoned.
@@ -81,6 +120,16 @@ impl Outlook {
             for index in indexes.filter(|index| !had.indexes.contains(index)) {
                 self.risks
                     .push(format!("{} must satisfy the unique index {}", old.name, index.name));
+            }
+            let is_gone = |it: &&StoredTrigger| has.triggers.iter().all(|new| new.name != it.name);
+            let keeps_columns =
+                old.columns.iter().all(|it| new.columns.iter().any(|new| new.id == it.id));
+            // It may go on firing those that are dropped with a column.
+            for gone in
+                had.triggers.iter().filter(|it| it.table == old.id && keeps_columns).filter(is_gone)
+            {
+                self.differences
+                    .push(format!("the trigger {} on {} is dropped", gone.name, old.name));
             }
             let triggers = has.triggers.iter().filter(|trigger| trigger.table == old.id);
             for new in triggers.filter(|new| had.triggers.iter().all(|old| old.name != new.name)) {

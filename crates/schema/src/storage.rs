@@ -5,7 +5,7 @@ use crate::names::{Names, column_mark, table_mark};
 use crate::retyping;
 use crate::sql::affinity::{Affinity, allowed_classes};
 use crate::sql::definition::{ClauseKind, TableDefinition};
-use crate::sql::{Tokens, commas, literal, quote};
+use crate::sql::{Edits, Tokens, commas, literal, quote};
 use serde::{Deserialize, Serialize};
 use tidewater_model::schema::{Column, Generated, Table};
 use tidewater_model::{ColumnId, TableId, Value, Version};
@@ -293,6 +293,16 @@ impl StoredColumn {
     pub fn type_in<'a>(&'a self, version: Option<&'a Table>) -> &'a str {
         let known = version.and_then(|table| table.columns.iter().find(|c| c.id == self.id));
         known.map_or(&self.declared_type, |column| &column.declared_type)
+    }
+}
+
+impl StoredTrigger {
+    /// `name` needs no quotes.
+    pub fn rename(&mut self, name: String) {
+        let tokens = Tokens::new(&self.template);
+        let mut edits = Edits::new(&tokens);
+        edits.replace(2..3, format!(" {name} "));
+        (self.template, self.name) = (edits.apply(tokens.all()), name);
     }
 }
 

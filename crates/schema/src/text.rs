@@ -6,6 +6,7 @@ use rusqlite::{Connection, Statement, params};
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use tidewater_model::{ColumnId, TableId};
+use tidewater_sqlite::clients::{FORMER_TRIGGER, HIDDEN};
 
 /// One row of `sqlite_schema`, without its root page.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -17,6 +18,15 @@ pub struct Entry {
     /// Set for a table, whose name differs between versions.
     pub table: Option<TableId>,
     pub columns: Vec<(ColumnId, String)>,
+}
+
+impl Entry {
+    /// Whether it is a trigger on this table that some version declared.
+    pub fn is_declared_trigger_on(&self, table: &str) -> bool {
+        self.kind == "trigger"
+            && self.table_name.eq_ignore_ascii_case(table)
+            && (self.name.starts_with(FORMER_TRIGGER) || !self.name.starts_with(HIDDEN))
+    }
 }
 
 #[derive(Clone, PartialEq)]

@@ -21,3 +21,11 @@ Index *twIndexAsDeclared(Parse*, const char*, Index*);
 
 _Bool twIsUnnoticed(sqlite3*, const Trigger*);
 _Bool twHasDeclaredTrigger(sqlite3*, const Trigger*);
+
+/* What replacing.patch calls, in src/replacing.rs. */
+
+u8 twStepPolicy(Parse*, u8, u8);
+void twStartReplacing(Parse*, Table*, Trigger*, _Bool, int, int, int, _Bool, u8, const Upsert*, int);
+_Bool twSpareChildren(Parse*, Table*, const FKey*, Trigger*, int);
+int twFinishReplacing(Parse*, Table*, Trigger*, int, int);
+_Bool twFireUnseen(Parse*, Trigger*, Table*, int, u8, int);

@@ -3,6 +3,7 @@
 
 use crate::clients::{FORMER_KEY, NEWER_KEY};
 use crate::keeping::{NewRow, replaces};
+use crate::replacing::is_triggers_own_policy;
 use crate::retyped::goes_by_newest;
 use crate::sys::*;
 
@@ -83,7 +84,7 @@ extern "C" fn check_former_keys(
 }
 
 /// Comes before a key is tested, and returns what to do about a conflict. A statement changes no row
-/// that its own version's keys don't single out. An insert jumps to `passed` for a newer key, since
+/// that its own version's keys don't single out, nor does a trigger that inherits its `REPLACE`. An insert jumps to `passed` for a newer key, since
 /// its own keys may yet take the row that is in the way.
 #[unsafe(export_name = "twStartKeyCheck")]
 extern "C" fn start_key_check(
@@ -96,10 +97,10 @@ extern "C" fn start_key_check(
     upsert: Option<Upsert>,
     passed: i32,
 ) -> u8 {
-    if (on_error != OE_Replace && on_error != OE_Update) || goes_by_newest(parse) {
+    if (on_error != OE_Replace && on_error != OE_Update) || is_triggers_own_policy(parse) {
         return on_error;
     }
-    if index.is_former_key() {
+    if index.is_former_key() && !goes_by_newest(parse) {
         refuse_duplicates(parse, index, cursor, key);
     }
     if !index.is_newer_key() || upsert.is_some_and(|it| !it.target().is_empty()) {
@@ -126,7 +127,7 @@ unsafe extern "C" fn check_newer_keys(
     let records = unsafe { Array::starting_at(records, table.indexes().count() as i32) };
     for ((place, record), index) in records.numbered().zip(table.indexes()) {
         let overwrites = upsert.is_some() || replaces(on_error, index.on_conflict());
-        if overwrites && index.is_newer_key() && !goes_by_newest(parse) {
+        if overwrites && index.is_newer_key() && !is_triggers_own_policy(parse) {
             let (v, passed, record) = (parse.vdbe(), parse.new_label(), record.get());
             if index.condition().is_some() {
                 v.add(OP_IsNull, [record, passed]);

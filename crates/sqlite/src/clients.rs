@@ -23,6 +23,10 @@ pub const CONVERTING_TRIGGER: &str = "__hidden__former_trigger_converting";
 /// Begins the name of a declared trigger that a [converting](CONVERTING_TRIGGER) one does fire.
 pub const STEPWISE_TRIGGER: &str = "__hidden__former_trigger_stepwise";
 
+/// Is in the name of a former trigger that only keeps a dropped table or column up for older clients. No other
+/// fires while a connection is loading.
+pub const PASSING_BACK: &str = "__hidden__former_trigger_back";
+
 /// Begins the name of a trigger on one of the newest version's views, which the client's version lacks.
 pub const VIEWS_TRIGGER: &str = "__hidden__trigger";
 
@@ -60,9 +64,15 @@ pub fn only_on(kinds: &[OnConflict]) -> String {
     format!("{ONLY_ON}{}_", String::from_iter(kinds.iter().map(|it| char::from(*it as u8))))
 }
 
-/// Whether a statement fires a trigger, as far as [`only_on`] and [`CONVERTING_TRIGGER`] have a say.
+/// Whether a statement fires a trigger, as far as [`only_on`], [`CONVERTING_TRIGGER`] and [`PASSING_BACK`] have a say.
 #[unsafe(export_name = "twFires")]
 extern "C" fn fires(parse: Parse, trigger: Trigger, on_error: u8) -> bool {
+    if parse.db().is_loading() {
+        let mark = PASSING_BACK.as_bytes();
+        return trigger
+            .name()
+            .is_some_and(|it| it.bytes().windows(mark.len()).any(|it| it == mark));
+    }
     if let Some(name) = trigger.name()
         && parse.trigger_name().is_some_and(|it| it.starts_with(CONVERTING_TRIGGER))
         && (name.starts_with(FORMER_TRIGGER) || !name.starts_with(HIDDEN))

@@ -30,7 +30,7 @@ extern "C" fn count_kept(list: IdList) -> i32 {
 
 /// A `REPLACE` gives a `NOT NULL` column its default for a `NULL`, and that may be part of a key.
 #[unsafe(export_name = "twReplaceNulls")]
-extern "C" fn replace_nulls(parse: Parse, table: Table, rowid: i32, on_error: u8) {
+pub extern "C" fn replace_nulls(parse: Parse, table: Table, rowid: i32, on_error: u8) {
     for (place, column) in table.columns().numbered() {
         let is_replaced = || column.on_null() != OE_None && replaces(on_error, column.on_null());
         if column.has_default() && !table.is_rowid(place) && is_replaced() {
@@ -72,13 +72,7 @@ unsafe extern "C" fn keep(
     for (place, column) in kept().filter(|(place, _)| !table.is_rowid(*place)) {
         parse.code(table.default_or_formula(column), row.register(place));
     }
-    row.code_generated();
-    row.apply_affinities();
-
-    if gives_rowid && replaces(on_error, table.on_rowid_conflict()) {
-        v.jump_over(OP_NotExists, [cursor, 0, rowid], || v.goto(found));
-    }
-    row.seek_by_indexes(cursor, first_index_cursor, on_error, found);
+    row.seek_replaced([cursor, first_index_cursor], gives_rowid, on_error, found);
     v.goto(done);
 
     v.place_label(found);
@@ -90,7 +84,7 @@ unsafe extern "C" fn keep(
 }
 
 impl NewRow {
-    fn register(self, column: i32) -> i32 {
+    pub fn register(self, column: i32) -> i32 {
         match column == XN_ROWID || self.table.is_rowid(column) {
             true => self.rowid,
             false => self.rowid + 1 + self.table.storage_place(column),
@@ -123,6 +117,17 @@ impl NewRow {
             }
         });
         key
+    }
+
+    /// Completes the row, and jumps with the table's cursor on the one that it will replace.
+    pub fn seek_replaced(self, cursors: [i32; 2], gives_rowid: bool, on_error: u8, found: i32) {
+        let ([cursor, first_index_cursor], v) = (cursors, self.parse.vdbe());
+        self.code_generated();
+        self.apply_affinities();
+        if gives_rowid && replaces(on_error, self.table.on_rowid_conflict()) {
+            v.jump_over(OP_NotExists, [cursor, 0, self.rowid], || v.goto(found));
+        }
+        self.seek_by_indexes(cursor, first_index_cursor, on_error, found);
     }
 
     /// Jumps with the table's cursor on the first row that an index would have it replace.

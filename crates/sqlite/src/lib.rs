@@ -20,6 +20,7 @@ mod keeping;
 pub mod limits;
 mod loading;
 mod needs;
+pub mod replacing;
 mod retyped;
 mod rowids;
 pub mod sharing;
@@ -56,6 +57,11 @@ pub fn start_loading(connection: &Connection) -> rusqlite::Result<()> {
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
     connection.pragma_update(None, "ignore_check_constraints", true)
+}
+
+/// Has a connection that is loading fire the triggers that [pass writes back](clients::PASSING_BACK).
+pub fn load_passing_back(connection: &Connection) -> rusqlite::Result<()> {
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, true).map(drop)
 }
 
 /// Runs `work`, in which a value or row that is too long undoes only its statement. SQLite keeps no

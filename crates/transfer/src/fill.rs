@@ -24,6 +24,8 @@ pub enum Origin<'a> {
         reserved: &'a [String],
         /// The tables with columns that have a type at a home, and none in `app`.
         retyped: &'a [String],
+        /// The tables to fill after the others.
+        late: &'a [String],
     },
 }
 
@@ -36,7 +38,7 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
     check_columns(file, &objects, app, &made)?;
     let trial = match origin {
         Origin::Stored => None,
-        Origin::Foreign { declared, reserved, retyped } => {
+        Origin::Foreign { declared, reserved, retyped, .. } => {
             if let Some(table) = objects.iter().find(|it| it.is_false_shadow(&objects)) {
                 return Err(Code::BadRequest.error(format!(
                     "SQLite would take {} for part of the virtual table {}, and let no client write \
@@ -70,9 +72,15 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
             value => sink(bare(format!("PRAGMA {name} = {value}")))?,
         }
     }
-    for object in
-        objects.iter().filter(|it| it.has_rows() && (it.name != SEQUENCES || has_counters))
-    {
+    let filled =
+        objects.iter().filter(|it| it.has_rows() && (it.name != SEQUENCES || has_counters));
+    let mut filled = Vec::from_iter(filled);
+    if let Origin::Foreign { late, .. } = origin {
+        filled.sort_by_key(|it| {
+            (it.name == SEQUENCES, late.iter().any(|late| late.eq_ignore_ascii_case(&it.name)))
+        });
+    }
+    for object in filled {
         let name = &object.name;
         let fits = |row: &[Value]| trial.as_ref().map_or(Ok(()), |_| check_size(name, row));
         let computed = contents::stored_generated_columns(file, name)?;

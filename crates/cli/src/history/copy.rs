@@ -106,7 +106,7 @@ fn send_rows(remote: &Remote, file: &Connection, begun: &Value, import: &str) ->
     let app = Connection::open("")?;
     let statements = |part: &str| list(&begun[part]).iter().filter_map(Value::as_str);
     statements("schema").try_for_each(|sql| app.execute_batch(sql))?;
-    let [declared, reserved, retyped] = &["declared", "reserved", "retyped"]
+    let [declared, reserved, retyped, late] = &["declared", "reserved", "retyped", "late"]
         .map(|part| Vec::from_iter(statements(part).map(String::from)));
     let (progress, mut refusal, mut number) = (progress(remote, None), None, 0);
     let mut batches = Batches::new(|statements| {
@@ -122,7 +122,7 @@ fn send_rows(remote: &Remote, file: &Connection, begun: &Value, import: &str) ->
     let sent = tidewater_transfer::fill(
         file,
         &app,
-        Origin::Foreign { declared, reserved, retyped },
+        Origin::Foreign { declared, reserved, retyped, late },
         &mut |it| batches.push(it),
     );
     let mut last = statements("last").map(|sql| Statement::new(sql, Vec::new()));

@@ -14,14 +14,15 @@ use tidewater_model::{Result, Version};
 const SUMMARIES: [&str; 4] = ["count", "sum", "total", "avg"];
 
 impl App {
-    /// Whether every update of `to` in a release only sums `from` up, or only chooses rows by it to repair a
-    /// column that is as old. Filling a later column so is a conversion, as of a flag to a state.
+    /// Whether every update of `to` in a release only sums `from` up. If it `allows_repairs`, an update may
+    /// also choose rows by `from` to set a column that is as old, though folding a flag into a state looks the same.
     /// `reached` are the columns that the release may have set from it.
     pub(crate) fn only_consults(
         &self,
         release: &AppVersion,
         [from, to]: [Place; 2],
         reached: &BTreeSet<Place>,
+        allows_repairs: bool,
     ) -> Result<bool> {
         let mut is_set = false;
         for stage in Plan::of(release)?.stages {
@@ -49,7 +50,8 @@ impl App {
                 let values = tokens.until(0, |at| tokens.is(at, "WHERE"));
                 let choice = values.end..tokens.all().end;
                 if may_read(values)
-                    || may_read(choice) && !self.is_as_old(to, from, release.version)
+                    || may_read(choice)
+                        && !(allows_repairs && self.is_as_old(to, from, release.version))
                 {
                     return Ok(false);
                 }
@@ -60,7 +62,7 @@ impl App {
     }
 
     /// Whether the first version that has `other` has `place` too.
-    fn is_as_old(&self, place: Place, other: Place, last: Version) -> bool {
+    pub(crate) fn is_as_old(&self, place: Place, other: Place, last: Version) -> bool {
         let is_in = |version, place| self.version(version).is_some_and(|it| has(&it.schema, place));
         let all = Vec::from_iter((self.first().0..=last.0).map(Version));
         all.get(all.partition_point(|it| !is_in(*it, other))).is_some_and(|it| is_in(*it, place))

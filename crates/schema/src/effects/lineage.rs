@@ -21,6 +21,8 @@ type Inputs = Option<BTreeSet<ColumnId>>;
 #[derive(Debug, Default)]
 pub struct Lineage {
     inputs: BTreeMap<(TableId, ColumnId), Inputs>,
+    /// The tables that a copy fills, each with a column of the source that chooses its rows.
+    chosen: BTreeSet<(TableId, ColumnId)>,
 }
 
 impl Lineage {
@@ -64,6 +66,11 @@ impl Lineage {
         self.inputs.get(&(table, column))?.as_ref()
     }
 
+    /// Whether a copy fills the table with the rows that this column of the source picks.
+    pub(crate) fn is_chosen_by(&self, table: TableId, column: ColumnId) -> bool {
+        self.chosen.contains(&(table, column))
+    }
+
     /// Whether another column of the source may be computed from this one.
     pub(super) fn may_spread(&self, source: TableId, column: ColumnId) -> bool {
         let mut others = self.inputs.iter().filter(|(it, _)| it.0 == source && it.1 != column);
@@ -81,6 +88,12 @@ impl Lineage {
             let traced =
                 Vec::from_iter(known.iter().map(|(id, read)| (*id, self.trace(old, read))));
             traced.into_iter().for_each(|(id, inputs)| self.add((table.id, id), inputs));
+            let filter =
+                tokens.level(tokens.all()).find(|at| tokens.is_any(*at, &["WHERE", "GROUP"]));
+            let filter =
+                filter.map(|at| tokens.until(at, |at| tokens.is_any(at, &["ORDER", "ON"])));
+            let choosing = filter.unwrap_or_default().filter_map(|at| named(old, &tokens.name(at)));
+            self.chosen.extend(choosing.filter(|_| table.id != source).map(|it| (table.id, it.id)));
         }
         if let Some(table) = table.filter(|_| known.is_none()) {
             self.follow_within(&tokens, table);

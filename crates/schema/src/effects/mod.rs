@@ -89,6 +89,11 @@ impl Effects {
         self.statements.iter().any(|it| it.all.updates.contains(&(table, column)))
     }
 
+    /// Whether it may insert rows into the table, as a rebuild's copy does too.
+    pub(crate) fn inserts_into(&self, table: TableId) -> bool {
+        self.statements.iter().any(|it| it.all.inserts.contains(&table))
+    }
+
     /// Whether it may insert or remove rows of the table, as a rebuild's copy does too.
     pub fn adds_or_removes(&self, table: TableId) -> bool {
         let mut all = self.statements.iter().map(|it| &it.all);

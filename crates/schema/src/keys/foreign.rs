@@ -113,6 +113,12 @@ impl ForeignKey {
         }
     }
 
+    /// Whether it does more about a deleted parent than to count its children, as `RESTRICT` does too.
+    pub fn acts_on_delete(&self) -> bool {
+        let tokens = Tokens::new(&self.options);
+        tokens.all().any(|at| tokens.follows(at, &["DELETE"]) && !tokens.is(at, "NO"))
+    }
+
     /// The key as it was declared.
     pub fn clause(&self) -> Clause {
         self.with("", &self.options)

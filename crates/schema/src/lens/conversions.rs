@@ -24,7 +24,10 @@ pub fn join_writes(entries: &mut Vec<Entry>, storage: &Storage, client: &Schema)
     for stored in &storage.tables {
         let table = Table { stored, names: &names, name: names.table(stored.id) };
         let hidden = format!("{HIDDEN}t{}_c", stored.id);
-        if !entries.iter().any(|it| table.has_trigger(it) && it.sql.contains(&hidden)) {
+        if !entries
+            .iter()
+            .any(|it| it.is_declared_trigger_on(&table.name) && it.sql.contains(&hidden))
+        {
             continue;
         }
         let Some(changes) = table.changes(entries) else { continue };
@@ -94,14 +97,12 @@ impl<'a> Trigger<'a> {
 }
 
 impl Table<'_> {
-    fn has_trigger(&self, entry: &Entry) -> bool {
-        entry.kind == "trigger"
-            && entry.table_name.eq_ignore_ascii_case(&self.name)
-            && (entry.name.starts_with(FORMER_TRIGGER) || !entry.name.starts_with(HIDDEN))
-    }
-
     fn name_of(&self, column: ColumnId) -> String {
         self.names.column(self.stored.id, column)
+    }
+
+    fn is_hidden(&self, column: ColumnId) -> bool {
+        self.name_of(column).starts_with(HIDDEN)
     }
 
     fn column(&self, name: &str) -> Option<ColumnId> {
@@ -117,7 +118,7 @@ impl Table<'_> {
 
     /// The entries to change, in order. `None` if the table is to keep SQLite's own behaviour.
     fn changes(&self, entries: &[Entry]) -> Option<Vec<(usize, Entry)>> {
-        let all = entries.iter().enumerate().filter(|it| self.has_trigger(it.1));
+        let all = entries.iter().enumerate().filter(|it| it.1.is_declared_trigger_on(&self.name));
         let all = all.map(|(at, it)| Trigger::read(at, it)).filter(|it| it.write != Write::Delete);
         let all = Vec::from_iter(all.map(|it| (self.conversion(&it), it)));
         let goes_back = |one: &Conversion| {
@@ -126,11 +127,12 @@ impl Table<'_> {
                 !it.inputs.is_disjoint(&one.outputs) && !it.outputs.is_disjoint(&one.inputs)
             })
         };
-        // A declared trigger with no way back may be any rule of the newest version's.
+        // A declared trigger with no way back, whose result the client sees, may be any rule of the newest version's.
+        let is_unseen = |it: &Conversion| it.outputs.iter().all(|it| self.is_hidden(*it));
         let (mut converting, mut others) = (Vec::new(), Vec::new());
         for (conversion, trigger) in &all {
             let is_former = trigger.entry.name.starts_with(FORMER_TRIGGER);
-            match conversion.as_ref().filter(|it| is_former || goes_back(it)) {
+            match conversion.as_ref().filter(|it| is_former || goes_back(it) || is_unseen(it)) {
                 Some(conversion) => converting.push((conversion, trigger)),
                 None => others.push(trigger),
             }
@@ -186,8 +188,8 @@ impl Table<'_> {
             read.retain(|it| !self.stored.primary_key.contains(it));
             (!read.is_empty()).then(|| inputs.extend(read))?;
         }
-        let is_hidden = |it: &ColumnId| self.name_of(*it).starts_with(HIDDEN);
-        inputs.iter().chain(&outputs).any(is_hidden).then_some(Conversion { inputs, outputs })
+        let has_hidden = inputs.iter().chain(&outputs).any(|it| self.is_hidden(*it));
+        has_hidden.then_some(Conversion { inputs, outputs })
     }
 
     fn picks_own_row(&self, tokens: &Tokens, filter: Span) -> bool {

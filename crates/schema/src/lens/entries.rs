@@ -2,6 +2,7 @@
 
 use super::search::Search;
 use super::trigger_views::TriggerViews;
+use crate::departures::has;
 use crate::names::{HIDDEN, Names};
 use crate::passing;
 use crate::sql::writes::{TableMapping, TableMappings};
@@ -13,7 +14,7 @@ use tidewater_model::schema::{Object, ObjectKind, Schema};
 use tidewater_sqlite::clients::NEWER_KEY;
 
 /// How the tables of `client` differ from the stored ones. A `REPLACE` keeps the columns that its
-/// `author` doesn't know: the client, or for a trigger the newest version.
+/// `author` doesn't know: the client, or for a trigger the version that declared that.
 fn differences(
     storage: &Storage,
     names: &Names,
@@ -41,10 +42,14 @@ fn differences(
                 .filter(|_| !planted("replace-forgets-hidden"))
                 .map(|column| name(column.id))
                 .collect(),
+            unseen: (ordinary().filter(|column| is_written(column.id)))
+                .filter(|column| !has(client, (table.id, column.id)))
+                .map(|column| name(column.id))
+                .collect(),
             ..TableMapping::default()
         };
-        difference.replaces =
-            !difference.kept.is_empty() && table.says(&["ON", "CONFLICT", "REPLACE"]);
+        difference.replaces = !(difference.kept.is_empty() && difference.unseen.is_empty())
+            && table.says(&["ON", "CONFLICT", "REPLACE"]);
         if difference.matters() {
             difference.columns = written.columns.iter().map(|column| name(column.id)).collect();
             let insertable = written.columns.iter().filter(|column| column.generated.is_none());

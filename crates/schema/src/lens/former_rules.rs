@@ -10,39 +10,43 @@ use super::{key_guards, withdrawn_checks};
 use crate::App;
 use crate::keys::{ForeignKey, OnDelete, UniqueKey};
 use crate::plan::Plan;
+use crate::sql::Tokens;
 use crate::sql::definition::{ClauseKind, TableDefinition};
-use crate::sql::{Edits, Tokens};
-use crate::storage::{Clause, Storage, StoredTrigger, collation_in};
+use crate::storage::{Clause, Storage, collation_in};
 use crate::text::Entry;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tidewater_model::Result;
 use tidewater_model::schema::{AppVersion, Schema};
-use tidewater_sqlite::clients::{FORMER_TRIGGER, collating_for_client};
+use tidewater_sqlite::clients::collating_for_client;
 
 /// The storage as one client is to be told it, and the triggers that only it fires.
 pub struct FormerRules {
     storage: Storage,
     /// Those that releases have taken away, the oldest first.
     triggers: Vec<Entry>,
+    /// Those from before the client's version, which pass its writes back. The oldest come last.
+    passing_back: Vec<Entry>,
     key_guards: Vec<Entry>,
 }
 
 impl FormerRules {
     /// `storage` is that of `newest`.
     pub fn of(app: &App, storage: &Storage, [newest, client]: [&AppVersion; 2]) -> Result<Self> {
-        let mut rules =
-            Self { storage: storage.clone(), triggers: Vec::new(), key_guards: Vec::new() };
+        let [triggers, passing_back, key_guards] = Default::default();
+        let mut rules = Self { storage: storage.clone(), triggers, passing_back, key_guards };
         if let Some(withdrawal) = app.returning_for([newest, client]) {
             let withdrawal = app.version(withdrawal).expect("it is published");
             withdrawn_checks::relax(&mut rules.storage, &Plan::storage_of(&withdrawal)?);
         }
         for former in FormerTriggers::all(app, [newest, client])? {
             let renderer = TriggerRenderer::new(storage, &former.last.schema, &client.schema);
-            former
-                .triggers(&client.schema)?
-                .iter()
-                .for_each(|it| rules.give_trigger(it, &renderer));
+            let triggers = former.triggers(&client.schema)?;
+            let entries = triggers.iter().map(|it| trigger_entry(it, &renderer));
+            match former.is_earlier {
+                true => drop(rules.passing_back.splice(..0, entries)),
+                false => rules.triggers.extend(entries),
+            }
         }
         if client.version == newest.version {
             return Ok(rules);
@@ -67,10 +71,14 @@ impl FormerRules {
 
     /// The client's schema text. SQLite fires the last trigger first, so the former ones come before the
     /// newest version's, and fire in the order that they would if they had never been dropped.
+    ///
+    /// A trigger works from the row as it was written, and would undo what a trigger before it has passed on. So
+    /// those that pass writes back fire first, beginning with the one that is furthest from the client's columns.
     pub fn entries(self, [newest, client]: [&Schema; 2]) -> Vec<Entry> {
         let mut entries = entries(&self.storage, newest, client);
         let at = entries.len() - self.storage.triggers.len();
         entries.splice(at..at, self.triggers);
+        entries.extend(self.passing_back);
         entries.extend(self.key_guards);
         entries
     }
@@ -120,17 +128,6 @@ impl FormerRules {
             child.constraints.retain(|clause| !formers.contains(clause));
             child.constraints.push(key.clause());
         }
-    }
-
-    fn give_trigger(&mut self, trigger: &StoredTrigger, renderer: &TriggerRenderer) {
-        // A newer trigger may have its name.
-        let name = format!("{FORMER_TRIGGER}{}", self.triggers.len());
-        let tokens = Tokens::new(&trigger.template);
-        let mut edits = Edits::new(&tokens);
-        edits.replace(2..3, format!(" {name} "));
-        let template = edits.apply(tokens.all());
-        let renamed = StoredTrigger { name, table: trigger.table, template };
-        self.triggers.push(trigger_entry(&renamed, renderer));
     }
 }
 

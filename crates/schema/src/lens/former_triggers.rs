@@ -2,93 +2,153 @@
 //! firing. That keeps a new column up with the old one after the release that drops the old one. If
 //! other triggers kept the old one up with the new, newer clients go on firing those.
 
-use super::Captured;
-use crate::App;
+use super::last_triggers::LastTrigger;
+use super::strays::unabandoned;
 use crate::departures::{Place, has};
-use crate::effects::{Access, Effects, Triggered, Write, table_of};
-use crate::keys::may_drop;
-use crate::names::Names;
-use crate::plan::Plan;
+use crate::effects::{Access, Effects, Write};
+use crate::names::{Names, column_mark};
+use crate::plan::{FIRES_FORMER_TRIGGERS, KEEPS_IN_STEP};
 use crate::publish::mark_triggers;
-use crate::sql::{Tokens, cause, mentioned, mentions};
+use crate::sql::same_value;
+use crate::sql::trigger::TriggerText;
 use crate::storage::{Storage, StoredTrigger};
+use crate::{App, published_under};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use tidewater_model::schema::{AppVersion, Object, ObjectKind, Schema};
-use tidewater_model::{Code, ColumnId, Result, TableId, Version};
-
-/// A trigger of one version that uses something which the next drops.
-#[derive(Debug)]
-pub struct LastTrigger {
-    pub stored: StoredTrigger,
-    /// Whether its own table is dropped.
-    with_table: bool,
-    fired_by: Write,
-    access: Access,
-    /// The dropped columns that it reads.
-    reads: Vec<Place>,
-    /// All columns that it may write.
-    writes: Vec<Place>,
-    writes_only_dropped: bool,
-    /// The other tables that triggers for the same write pass its row on to, with how they write them.
-    onward: Vec<(TableId, Write)>,
-    /// Whether it writes a copy's values back to the dropped original.
-    passes_back: bool,
-}
+use tidewater_model::schema::{AppVersion, Schema};
+use tidewater_model::updates::ClusterVersion;
+use tidewater_model::{ColumnId, Result, TableId};
+use tidewater_sqlite::clients::{FORMER_TRIGGER, PASSING_BACK};
 
 /// The triggers of one version, by their places among those that it is the last to have.
 pub struct FormerTriggers {
     pub last: Arc<AppVersion>,
     /// Whether the client is newer than that version.
-    is_earlier: bool,
+    pub is_earlier: bool,
+    /// The one in force when the release that dropped them was published.
+    dropped_under: ClusterVersion,
     all: Arc<[LastTrigger]>,
     fired: BTreeSet<usize>,
+}
+
+/// What decides whether a client fires one of them.
+struct Firing<'a> {
+    app: &'a App,
+    client: &'a Schema,
+    /// The versions from the trigger's own to the newest.
+    span: &'a [Arc<AppVersion>],
+    /// What the client's other former triggers write.
+    written: &'a BTreeSet<Place>,
+}
+
+impl Firing<'_> {
+    /// For a client that has what the trigger was dropped with.
+    fn by_older(&self, it: &LastTrigger) -> Result<bool> {
+        let reaches = |place: &Place| has(self.client, *place) || self.written.contains(place);
+        let writes = it.dropped.iter().any(reaches);
+        Ok(match () {
+            () if self.client.table(it.stored.table).is_none() && !self.writes_table_of(it) => {
+                false
+            }
+            () if writes && it.lasting.is_empty() => true,
+            () => {
+                (writes || it.with_table || it.reads.iter().any(reaches))
+                    && !it.is_replaced(self.span)?
+            }
+        })
+    }
+
+    /// A write that is passed back also fires the original's own triggers, such as those of its search index.
+    fn by_newer(&self, it: &LastTrigger, dropped_under: ClusterVersion) -> Result<bool> {
+        let is_reached = match it.with_table {
+            true => self.writes_table_of(it),
+            false => it.reads.iter().any(|it| self.written.contains(it)),
+        };
+        if it.passes_back || !is_reached || it.lasting.is_empty() {
+            return Ok(it.passes_back || is_reached && it.writes_only_dropped());
+        }
+        // After an earlier release, an index may lack the entry that such a trigger would delete.
+        let is_own_row = it.lasting.iter().any(|place| place.0 == it.stored.table);
+        if it.converts
+            || is_own_row
+            || dropped_under < KEEPS_IN_STEP
+            || it.is_replaced(self.span)?
+        {
+            return Ok(false);
+        }
+        let indexes = it
+            .access
+            .written()
+            .filter(|id| self.span[0].schema.table(*id).is_some_and(|it| it.shadow));
+        let indexes = Vec::from_iter(indexes);
+        for later in self.span[1..].iter().filter(|it| it.changes_rows() && !indexes.is_empty()) {
+            let effects = self.app.effects(later.version)?;
+            if indexes.iter().any(|it| effects.writes(*it) || later.schema.table(*it).is_none()) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn writes_table_of(&self, trigger: &LastTrigger) -> bool {
+        self.written.iter().any(|it| it.0 == trigger.stored.table)
+    }
+}
+
+/// The copies that a client's former triggers may not write, since 0.4.1 or earlier dropped their originals. It
+/// passed nothing back, so those are stale. The client's writes then count as [stray](super::Stray).
+fn stale_copies(
+    app: &App,
+    versions @ [newest, client]: [&AppVersion; 2],
+) -> Result<BTreeSet<Place>> {
+    let (tables, columns): (Vec<_>, Vec<_>) =
+        app.departures([client, newest])?.into_iter().partition(|it| it.with_table);
+    // That did pass on the writes to a table, so abandoning them brings its behaviour back.
+    let moves = unabandoned(app, versions, tables)?.into_iter().chain(columns);
+    let is_plain = |it: &Place| newest.schema.table(it.0).is_some_and(|it| !it.shadow);
+    Ok(moves.flat_map(|it| it.heirs.into_keys()).filter(is_plain).collect())
 }
 
 impl FormerTriggers {
     /// Those that `client` fires. One former trigger may fire another, as when a column has been
     /// converted twice.
-    pub fn all(app: &App, [newest, client]: [&AppVersion; 2]) -> Result<Vec<Self>> {
-        let (span, mut found) = (
-            Vec::from_iter(app.between(newest.oldest_live.min(client.version), newest.version)),
-            Vec::new(),
-        );
+    pub fn all(app: &App, versions @ [newest, client]: [&AppVersion; 2]) -> Result<Vec<Self>> {
+        let span =
+            Vec::from_iter(app.between(newest.oldest_live.min(client.version), newest.version));
+        let mut found = Vec::new();
         for (at, pair) in span.windows(2).enumerate() {
             let all = app.last_triggers([&pair[0], &pair[1]])?;
             if !all.is_empty() {
                 let (last, fired) = (pair[0].clone(), BTreeSet::new());
-                found.push((
-                    Self { is_earlier: last.version < client.version, last, all, fired },
-                    &span[at..],
-                ));
+                let (is_earlier, dropped_under) =
+                    (last.version < client.version, published_under(&pair[1])?);
+                found.push((Self { last, is_earlier, dropped_under, all, fired }, &span[at..]));
             }
         }
+        let stale = match found.iter().any(|it| it.0.has_stale_originals()) {
+            true => stale_copies(app, versions)?,
+            false => BTreeSet::new(),
+        };
         let (mut written, mut is_done) = (BTreeSet::<Place>::new(), false);
         while !std::mem::replace(&mut is_done, true) {
-            for (Self { last, is_earlier, all, fired }, later) in &mut found {
-                for (at, it) in all.iter().enumerate() {
-                    let reaches =
-                        |place: &Place| has(&client.schema, *place) || written.contains(place);
-                    let table = it.stored.table;
-                    if fired.contains(&at)
-                        || !it.has_its_objects([&last.schema, &newest.schema], &client.schema)
+            for (former, span) in &mut found {
+                for (at, it) in former.all.iter().enumerate() {
+                    if it.part_of.into_iter().chain([at]).any(|it| former.fired.contains(&it))
+                        || !it
+                            .has_its_objects([&former.last.schema, &newest.schema], &client.schema)
+                        || former.has_stale_originals()
+                            && it.lasting.iter().any(|it| stale.contains(it))
                     {
                         continue;
                     }
-                    let has_table = client.schema.table(table).is_some()
-                        || written.iter().any(|it| it.0 == table);
-                    let fires = match *is_earlier {
-                        true => it.passes_back,
-                        false if !has_table => false,
-                        false if it.writes_only_dropped && it.writes.iter().any(reaches) => true,
-                        false => {
-                            (it.with_table || it.reads.iter().any(reaches))
-                                && !it.is_replaced(later)?
-                        }
+                    let firing = Firing { app, client: &client.schema, span, written: &written };
+                    let fires = match former.is_earlier {
+                        true => firing.by_newer(it, former.dropped_under)?,
+                        false => firing.by_older(it)?,
                     };
                     if fires {
-                        fired.insert(at);
-                        written.extend(&it.writes);
+                        former.fired.insert(at);
+                        written.extend(it.dropped.iter().chain(&it.lasting));
                         is_done = false;
                     }
                 }
@@ -97,9 +157,17 @@ impl FormerTriggers {
         Ok(found.into_iter().map(|it| it.0).filter(|it| !it.fired.is_empty()).collect())
     }
 
+    fn has_stale_originals(&self) -> bool {
+        !self.is_earlier && self.dropped_under < FIRES_FORMER_TRIGGERS
+    }
+
+    /// Those that pass the client's writes back.
+    pub fn passing_back(&self) -> impl Iterator<Item = &LastTrigger> {
+        self.fired.iter().map(|at| &self.all[*at]).filter(|it| self.is_earlier && it.passes_back)
+    }
+
     /// The table of a trigger that passes writes back, and that a migration with these effects would fire.
     pub fn missed_by(&self, effects: &Effects) -> Option<TableId> {
-        let mut back = self.fired.iter().map(|at| &self.all[*at]).filter(|_| self.is_earlier);
         let would_fire = |it: &&LastTrigger| {
             let table = it.stored.table;
             let is_key = |id: &ColumnId| {
@@ -107,7 +175,7 @@ impl FormerTriggers {
             };
             // A statement that copies the original once more leaves the two in step.
             let uses_original =
-                |change: &Access| it.writes.iter().any(|place| change.reads.contains(place));
+                |change: &Access| it.dropped.iter().any(|place| change.reads.contains(place));
             effects.changes().filter(|change| !uses_original(change)).any(|change| {
                 match it.fired_by {
                     Write::Insert => change.inserts.contains(&table),
@@ -119,199 +187,64 @@ impl FormerTriggers {
                 }
             })
         };
-        back.find(would_fire).map(|it| it.stored.table)
+        self.passing_back().find(would_fire).map(|it| it.stored.table)
     }
 
-    /// Their templates, with a mark for each name that the client spells otherwise.
+    /// Their templates, with a mark for each name that the client spells otherwise. They get new names, since
+    /// newer triggers may have theirs.
     pub fn triggers(&self, client: &Schema) -> Result<Vec<StoredTrigger>> {
-        let mut triggers = Vec::from_iter(self.fired.iter().map(|at| self.all[*at].stored.clone()));
-        if !self.is_earlier {
-            return Ok(triggers);
+        let mut triggers = Vec::from_iter(self.fired.iter().map(|at| self.stored(&self.all[*at])));
+        if self.is_earlier {
+            // They were marked only for the versions up to their own.
+            let names = Names::of(&self.last.schema);
+            triggers.iter_mut().for_each(|it| it.template = names.render(&it.template));
+            let mut storage = Storage { triggers, ..Storage::default() };
+            mark_triggers(&mut storage, &self.last.schema, &[client])?;
+            triggers = storage.triggers;
         }
-        // They were marked only for the versions up to their own.
-        let names = Names::of(&self.last.schema);
-        triggers.iter_mut().for_each(|it| it.template = names.render(&it.template));
-        let mut storage = Storage { triggers, ..Storage::default() };
-        mark_triggers(&mut storage, &self.last.schema, &[client])?;
-        Ok(storage.triggers)
+        for (trigger, at) in triggers.iter_mut().zip(&self.fired) {
+            let is_back = self.is_earlier && self.all[*at].writes_only_dropped();
+            let kind = if is_back { PASSING_BACK } else { FORMER_TRIGGER };
+            trigger.rename(format!("{kind}{}_{at}", self.last.version));
+        }
+        Ok(triggers)
+    }
+
+    /// A client that has both a stale original and its copy may save both. So the original counts only if it changes.
+    fn stored(&self, trigger: &LastTrigger) -> StoredTrigger {
+        let mut stored = trigger.stored.clone();
+        let is_forward = trigger.converts && trigger.fired_by == Write::Update;
+        let read = trigger
+            .reads
+            .iter()
+            .filter(|it| it.0 == stored.table)
+            .map(|it| column_mark(it.0, it.1));
+        let same =
+            Vec::from_iter(read.map(|it| same_value(&format!("NEW.{it}"), &format!("OLD.{it}"))));
+        if self.has_stale_originals() && is_forward && !same.is_empty() {
+            stored.template = TriggerText::read(&stored.template).unless(&same.join(" AND "));
+        }
+        stored
     }
 }
 
 impl App {
-    /// The triggers of `last` that go with something which `next` drops.
-    fn last_triggers(&self, [last, next]: [&AppVersion; 2]) -> Result<Arc<[LastTrigger]>> {
-        if let Some(known) = self.known_last_triggers().get(&next.version) {
-            return Ok(known.clone());
-        }
-        let has_any = last.schema.objects.iter().any(|it| it.kind == ObjectKind::Trigger);
-        let found = match has_any && self.stored(next.version).is_some_and(|it| may_drop(it)) {
-            true => LastTrigger::all(last, &next.schema)?,
-            false => Vec::new(),
-        };
-        crate::sql::effort::end_if_stopped();
-        Ok(self.known_last_triggers().entry(next.version).or_insert(found.into()).clone())
-    }
-}
-
-impl LastTrigger {
-    fn all(version: &AppVersion, next: &Schema) -> Result<Vec<Self>> {
-        let (last, mut found) = (&version.schema, Vec::new());
-        let columns = |table: TableId| {
-            last.table(table).into_iter().flat_map(|it| &it.columns).map(move |it| (table, it.id))
-        };
-        let is_dropped = |place: &Place| !has(next, *place);
-        let tables = last.tables.iter().filter(|it| columns(it.id).any(|it| is_dropped(&it)));
-        let mut names = Vec::from_iter(tables.map(|it| it.name.to_ascii_lowercase()));
-        if names.is_empty() {
-            return Ok(found);
-        }
-        let views = last.objects.iter().filter(|it| it.kind == ObjectKind::View);
-        names.extend(views.map(|it| it.name.to_ascii_lowercase()));
-        let may_use_one = |it: &&Object| {
-            let words = mentioned([&it.sql]);
-            it.kind == ObjectKind::Trigger && names.iter().any(|name| words.contains(name))
-        };
-        let suspects = Vec::from_iter(last.objects.iter().filter(may_use_one));
-        if suspects.is_empty() {
-            return Ok(found);
-        }
-        let had = Plan::storage_of(version)?;
-        for (object, access) in suspects.iter().zip(accesses(last, &suspects)?) {
-            let Some(stored) = had.triggers.iter().find(|it| it.name == object.name) else {
-                continue;
-            };
-            // A virtual table is shared by all versions, so what is dropped of it is gone for all.
-            let is_plain = |it: &Place| last.table(it.0).is_some_and(|it| !it.shadow);
-            let whole = access.inserts.iter().chain(&access.deletes).flat_map(|it| columns(*it));
-            let writes = Vec::from_iter(whole.chain(access.updates.iter().copied()));
-            let reads = access
-                .reads
-                .iter()
-                .filter(|it| is_plain(it) && is_dropped(it) && !writes.is_empty());
-            let trigger = Self {
-                stored: stored.clone(),
-                with_table: next.table(stored.table).is_none(),
-                fired_by: Write::firing(&object.sql),
-                reads: reads.copied().filter(|_| !next.objects.contains(object)).collect(),
-                writes_only_dropped: !writes.is_empty()
-                    && writes.iter().all(|it| is_plain(it) && is_dropped(it)),
-                writes,
-                access,
-                onward: Vec::new(),
-                passes_back: false,
-            };
-            if trigger.with_table || trigger.writes_only_dropped || !trigger.reads.is_empty() {
-                found.push(trigger);
-            }
-        }
-        for at in 0..found.len() {
-            (found[at].onward, found[at].passes_back) =
-                (found[at].onward(&found), found[at].passes_back(&found));
-        }
-        Ok(found)
-    }
-
-    fn onward(&self, all: &[Self]) -> Vec<(TableId, Write)> {
-        let mut onward = Vec::new();
-        for Self { access, .. } in all
+    /// The newest version's tables that an import must fill last, since their rows are passed back by way of a
+    /// lookup in others.
+    pub fn imported_last(&self) -> Result<BTreeSet<String>> {
+        let Some(newest) = self.version(self.newest()) else { return Ok(BTreeSet::new()) };
+        let formers = FormerTriggers::all(self, [&newest; 2])?;
+        let inserts = formers
             .iter()
-            .filter(|it| (it.stored.table, it.fired_by) == (self.stored.table, self.fired_by))
-        {
-            onward.extend(access.inserts.iter().map(|it| (*it, Write::Insert)));
-            onward.extend(access.updates.iter().map(|it| (it.0, Write::Update)));
-            onward.extend(access.deletes.iter().map(|it| (*it, Write::Delete)));
-        }
-        onward.retain(|it| it.0 != self.stored.table);
-        onward
-    }
-
-    fn passes_back(&self, all: &[Self]) -> bool {
-        let feeds =
-            |one: &Self, other: &Self| one.writes.iter().any(|it| other.access.reads.contains(it));
-        let mut forward = all.iter().filter(|it| !it.writes_only_dropped);
-        self.writes_only_dropped
-            && !self.with_table
-            && forward.any(|it| feeds(it, self) && feeds(self, it))
-    }
-
-    /// Whether a newer trigger does its work, which would otherwise be done twice. That one may be on
-    /// its table, or on one that its row is passed on to. `span` runs from its own version to the newest.
-    fn is_replaced(&self, span: &[Arc<AppVersion>]) -> Result<bool> {
-        let own = self.stored.table;
-        for (at, pair) in span.windows(2).enumerate() {
-            let (before, after) = (&pair[0].schema, &pair[1].schema);
-            let rival = |it| {
-                let fired = (table_of(after, it)?.id, Write::firing(&it.sql));
-                // A later release may merge two tables that it splits rows between.
-                let is_onward =
-                    self.onward.contains(&fired) && (at == 0 || !self.access.writes(fired.0));
-                let is_fired = fired == (own, self.fired_by) || is_onward;
-                (is_fired && !before.objects.contains(it)).then_some((it, fired.0))
-            };
-            let (rivals, tables): (Vec<&Object>, Vec<_>) =
-                after.objects.iter().filter_map(rival).unzip();
-            if accesses(after, &rivals)?.iter().zip(tables).any(|(new, on)| self.overlaps(new, on))
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Whether it writes what a trigger on this table does. To set a column of that table's row twice
-    /// does no harm, unless it is a running count.
-    fn overlaps(&self, new: &Access, on: TableId) -> bool {
-        let shares_rows = |it: TableId| {
-            let adds_or_removes =
-                |of: &Access| of.inserts.contains(&it) || of.deletes.contains(&it);
-            it != on && new.writes(it) && (adds_or_removes(new) || adds_or_removes(&self.access))
+            .flat_map(FormerTriggers::passing_back)
+            .filter(|it| it.fired_by == Write::Insert);
+        let looks_up = |it: &&LastTrigger| {
+            it.access
+                .sources
+                .iter()
+                .any(|id| *id != it.stored.table && newest.schema.table(*id).is_some())
         };
-        let mut columns = new.updates.intersection(&self.access.updates);
-        self.access.written().any(shares_rows) || columns.any(|it| it.0 != on || self.accumulates())
-    }
-
-    /// Whether it sets a column from that column's own value.
-    fn accumulates(&self) -> bool {
-        let tokens = Tokens::new(&self.stored.template);
-        let lists = tokens.all().filter(|at| tokens.follows(*at, &["SET"]));
-        let lists =
-            lists.map(|at| tokens.until(at, |at| tokens.is_any(at, &["WHERE", "FROM", ";"])));
-        lists.flat_map(|list| tokens.list(list)).any(|item| {
-            let column = tokens.name(item.start);
-            item.skip(1).any(|at| {
-                tokens.names(at, &column)
-                    && !tokens.names(at - 2, "new")
-                    && !tokens.names(at - 2, "excluded")
-            })
-        })
-    }
-
-    /// Whether the client has the trigger's views. A virtual table is shared by all versions, so once
-    /// another table has the name of the trigger's, its rows are that one's.
-    fn has_its_objects(&self, [last, newest]: [&Schema; 2], client: &Schema) -> bool {
-        let Some(table) = last.table(self.stored.table) else { return false };
-        let is_replaced = newest.table_named(&table.name).is_some_and(|it| it.id != table.id);
-        let mut used = last.objects.iter().filter(|it| mentions(&self.stored.template, &it.name));
-        used.all(|object| match object.kind {
-            ObjectKind::View => client.objects.iter().any(|it| it.name == object.name),
-            ObjectKind::VirtualTable => !is_replaced,
-            _ => true,
-        })
+        let tables = inserts.filter(looks_up).filter_map(|it| newest.schema.table(it.stored.table));
+        Ok(tables.map(|it| it.name.clone()).collect())
     }
 }
-
-/// What each of a schema's triggers does by itself. One that is on a view, or that SQLite can't
-/// compile, does nothing.
-fn accesses(schema: &Schema, triggers: &[&Object]) -> Result<Vec<Access>> {
-    if triggers.is_empty() {
-        return Ok(Vec::new());
-    }
-    let tables = Vec::from_iter(schema.tables.iter().map(Captured::from));
-    let triggered = Triggered::without_triggers(schema, &tables)
-        .map_err(|error| Code::Unavailable.error(cause(&error)))?;
-    let access = |it: &&Object| triggered.by_trigger(table_of(schema, it)?, it, |_| true).ok();
-    Ok(triggers.iter().map(|it| access(it).unwrap_or_default()).collect())
-}
-
-/// By the version that drops them.
-pub type LastTriggers = std::collections::BTreeMap<Version, Arc<[LastTrigger]>>;

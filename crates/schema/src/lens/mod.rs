@@ -11,17 +11,22 @@ mod former_rules;
 mod former_triggers;
 mod kept_up;
 mod key_guards;
+mod last_triggers;
 mod listing;
 mod newer_keys;
 mod own_ddl;
+mod saves;
 mod search;
 mod strays;
 pub(crate) mod trigger_views;
+mod unreturned;
 mod withdrawn_checks;
 
 pub use captured::{Captured, CapturedColumn};
-pub(crate) use former_triggers::{FormerTriggers, LastTriggers};
-pub(crate) use strays::Stray;
+pub(crate) use former_triggers::FormerTriggers;
+pub(crate) use last_triggers::LastTriggers;
+pub(crate) use strays::{Stray, unabandoned};
+pub(crate) use unreturned::unreturned;
 
 use crate::keys::LooseKey;
 use crate::names::{HIDDEN, Names, ORDERED};
@@ -112,22 +117,20 @@ impl Lens {
         upkeep.retain(|it| client.schema.table(it.key.child).is_none());
         entries.extend(upkeep.iter().zip(0..).map(|(it, n)| it.guard(n, storage, &client.schema)));
         let schemas = [&newest.schema, &client.schema];
-        let derived = kept_up::derived(&entries, storage, schemas)?;
         conversions::join_writes(&mut entries, storage, &client.schema);
+        saves::mark(&mut entries, storage, schemas);
         let has_other_rules = app.returning_for([newest, client]).is_some()
             || !upkeep.is_empty()
             || entries.iter().any(|it| it.name.starts_with(FORMER_TRIGGER));
         let suspects = app.suspect_indexes(newest.version)?;
         let suspect_indexes = suspects.names_for(&client.schema);
-        let mut lens = Self {
+        Ok(Self {
             loose_keys: LooseKey::among(&dropped, storage, &client.schema),
             suspect_since: if suspect_indexes.is_empty() { Version(0) } else { suspects.since },
             suspect_indexes,
             serves_clients: true,
             ..Self::with_entries(storage, schemas, client.version, entries, has_other_rules)
-        };
-        derived.into_iter().for_each(|(table, it)| lens.differences.add_derived(table, it));
-        Ok(lens)
+        })
     }
 
     fn with_entries(

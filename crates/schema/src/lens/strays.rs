@@ -73,7 +73,8 @@ impl Stray {
         Ok(strays)
     }
 
-    fn among(
+    /// Those of `client` among these moves.
+    pub fn among(
         app: &App,
         versions @ [newest, client]: [&AppVersion; 2],
         departures: &[Departure],
@@ -153,7 +154,7 @@ impl Stray {
 }
 
 /// Those of a client's moves whose writes no later release has abandoned.
-fn unabandoned(
+pub fn unabandoned(
     app: &App,
     [newest, client]: [&AppVersion; 2],
     mut moves: Vec<Departure>,

@@ -8,7 +8,9 @@ mod cascades;
 mod conversions;
 mod dropped_formulas;
 mod former_keys;
+mod in_step;
 mod inheritance;
+mod locked_defaults;
 mod reading;
 mod rebuilds;
 mod returning_parents;
@@ -26,6 +28,8 @@ mod successors;
 mod survival;
 mod temporary;
 mod transactions;
+mod trial;
+mod trial_rows;
 mod triggers;
 mod twins;
 mod withdrawal;
@@ -33,7 +37,7 @@ mod withdrawal;
 use crate::App;
 use crate::effects::{Effects, Release};
 use crate::names::Names;
-use crate::plan::Plan;
+use crate::plan::{KEEPS_IN_STEP, Plan};
 use crate::sql::{cause, mentions};
 use crate::storage::Storage;
 pub(crate) use inheritance::{made_again, turns_keys_off};
@@ -175,8 +179,9 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
     let mut tests = transactions::key_tests(&first, &mut events, &rebuildings);
     tests.entry(events.len()).or_default().extend(inheritance::orphan_tests(earlier, &events)?);
     seeds::add_tests(earlier, &first, &events, &mut tests)?;
+    let converts = live.is_empty() && migration.cluster_version >= KEEPS_IN_STEP;
     let (mut storage, stages, retypes) =
-        stages::lay_out(&storing, &first, &events, &rebuildings, tests, retypes)?;
+        stages::lay_out(&storing, &first, &events, &rebuildings, tests, retypes, converts)?;
     inheritance::check_counters(&storage, &events)?;
     let previous = (Version(version.0 - 1), &Names::of(&first));
     former_keys::keep_conflict_targets(previous, &published, oldest_live, &mut storage)?;
@@ -221,6 +226,9 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
         withdraws: false,
         schema,
     };
+    if made.locked && migration.cluster_version >= KEEPS_IN_STEP {
+        locked_defaults::check(&made)?;
+    }
     let with = |made: &AppVersion| {
         let mut app = earlier.clone();
         app.push(Arc::new(made.clone()));
@@ -230,7 +238,8 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
     cascades::check(&app, &storage)?;
     successors::check_passing_back(&app)?;
     if !migration.abandon_writes.is_empty() || !additions::moves_nothing(&events) {
-        let abandoned = Vec::from_iter(successors::abandoned(&app, migration)?);
+        let stranded = successors::abandoned(&app, migration)?;
+        let abandoned = Vec::from_iter(&stranded | &in_step::abandoned(&app, migration)?);
         if !abandoned.is_empty() {
             let abandoned = Since::new(migration.cluster_version, abandoned);
             let abandoned = Some(abandoned.ok_or_else(|| Mistake::new(NOT_FINALIZED))?);

@@ -13,18 +13,15 @@ use crate::keys::ForeignKey;
 use crate::names::{INTERNAL, Names};
 use crate::plan::Action;
 use crate::sql::copy::{self, CopyStatement, Source};
+use crate::sql::definition::{TableDefinition, is_constant};
 use crate::sql::insert::Insert;
 use crate::sql::{Tokens, commas, quote};
 use crate::storage::Storage;
 use tidewater_model::ColumnId;
 use tidewater_model::schema::{Column, Schema, Table};
 
-/// The most bytes of keys that a test lists.
-const MOST_LISTED: usize = 100_000;
-
 /// A foreign key that goes back from a table which the withdrawn version made.
 pub struct Return<'a> {
-    taken: &'a Schema,
     wanted: &'a Schema,
     names: Names,
     leaving: ForeignKey,
@@ -46,7 +43,7 @@ impl<'a> Return<'a> {
             all.extend(ForeignKey::all(has).filter(returns).filter_map(|returning| {
                 let (new, old) = (taken.table(leaving.parent)?, wanted.table(returning.parent)?);
                 let (names, leaving) = (Names::of(taken), leaving.clone());
-                Some(Self { taken, wanted, names, leaving, returning, new, old })
+                Some(Self { wanted, names, leaving, returning, new, old })
             }));
         }
         all
@@ -68,22 +65,18 @@ impl<'a> Return<'a> {
         let by_copy = sql.and_then(|sql| self.differences_from_copy(app, &sql));
         let differences = by_copy.unwrap_or_else(|| {
             let namesake = |was: &Column| Some(self.differs(named(new, &was.name)?.id, was.id));
-            self.values().filter_map(namesake).collect()
+            // The time at which a release seeded a row says nothing of which row it is.
+            let is_seeded = !is_copy && effects.writes(new.id);
+            let values = self.values().filter(|it| !(is_seeded && has_computed_default(old, it)));
+            values.filter_map(namesake).collect()
         });
-        let mut select = format!(
+        let select = format!(
             "SELECT 1 FROM {} AS c {} {} WHERE ({})",
             quote(&self.names.table(self.leaving.child)),
             self.join(&self.leaving, "n"),
             self.join(&self.returning, "o"),
             if differences.is_empty() { "1".into() } else { differences.join(" OR ") }
         );
-        // The rows that the release inserts by itself are constants, and may differ.
-        let is_seeded = !is_copy && effects.writes(new.id);
-        let seeded = is_seeded.then(|| seeded_keys(app, self.taken, &self.leaving)).flatten();
-        if let Some(seeded) = seeded.filter(|it| !it.is_empty()) {
-            let key = self.leaving.parent_columns.iter().map(|it| self.column("n", new, *it));
-            select += &format!(" AND (({}) IN ({seeded})) IS NOT 1", commas(key));
-        }
         let cause = format!(
             "FOREIGN KEY constraint failed: rows of {} refer to the withdrawn version's {}, and would \
              belong to other rows of the {2} that returns, or to rows with other values: delete or \
@@ -169,16 +162,10 @@ impl<'a> Return<'a> {
     }
 }
 
-/// The parents' keys in a new database, as a `VALUES` if there are any. `None` if they can't be listed.
-fn seeded_keys(app: &App, schema: &Schema, key: &ForeignKey) -> Option<String> {
-    let names = Names::of(schema);
-    let literal = |id: &_| format!("quote({})", quote(&names.column(key.parent, *id)));
-    let select = format!(
-        "SELECT ifnull('VALUES ' || group_concat('(' || {} || ')'), '') FROM {}",
-        Vec::from_iter(key.parent_columns.iter().map(literal)).join(" || ',' || "),
-        quote(&names.table(key.parent))
-    );
-    let database = samples::new_database(app, None).ok()?.ok()?;
-    let keys = database.query_row(&select, [], |row| row.get::<_, String>(0));
-    keys.ok().filter(|it| it.len() <= MOST_LISTED)
+fn has_computed_default(table: &Table, column: &Column) -> bool {
+    let tokens = Tokens::new(&table.sql);
+    let mut all = table.columns.iter().zip(TableDefinition::new(&tokens).columns);
+    all.any(|(it, declared)| {
+        it.id == column.id && declared.default(&tokens).is_some_and(|it| !is_constant(&it))
+    })
 }

@@ -13,7 +13,7 @@ use crate::passing;
 use crate::plan::{Action, Merge, PlanStep, Stage, StatementSettings};
 use crate::retypes::Retypes;
 use crate::sql::definition::ClauseKind::{self, Check, ForeignKey, NotNull, PrimaryKey, Unique};
-use crate::sql::type_tests;
+use crate::sql::{quote, type_tests};
 use crate::storage::{Storage, StoredTable};
 use crate::upgrade::computes_values;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -21,7 +21,8 @@ use std::rc::Rc;
 use tidewater_model::schema::{Column, Schema, Table};
 use tidewater_model::{ColumnId, TableId};
 
-/// The final storage, the stages on the way to it, and how columns were retyped by then.
+/// The final storage, the stages on the way to it, and how columns were retyped by then. If it `converts`, the
+/// columns that a rebuild retypes keep the values that SQLite would have stored.
 pub fn lay_out(
     storing: &Storing,
     first: &Schema,
@@ -29,6 +30,7 @@ pub fn lay_out(
     rebuildings: &[Rebuilding],
     mut tests: Tests,
     retypes: Retypes,
+    converts: bool,
 ) -> Result<(Storage, Vec<Stage>, Retypes), Mistake> {
     let storage = storing.storage(storing.published, first);
     let (initial, unknowable) = (storage.clone(), retypes.unknowable(&storage));
@@ -73,6 +75,9 @@ pub fn lay_out(
         layout.awaited.retain(|(table, name)| !is_named(&event.after, *table, name));
     }
     layout.add(tests.remove(&events.len()).unwrap_or_default());
+    if let Some(last) = events.last().filter(|_| converts) {
+        layout.convert_for_good(last.line, &initial, &conversions.retypes);
+    }
     conversions.check_dependents(&unknowable, [&initial, &layout.storage], layout.schema)?;
     Ok((layout.storage, layout.stages, conversions.retypes))
 }
@@ -160,6 +165,31 @@ impl<'a> StageLayout<'a> {
             self.add(
                 settle.map(|sql| PlanStep { line: event.line, action: Action::Settle { sql } }),
             );
+        }
+    }
+
+    /// Leaves converted the values of each column that a rebuild has given another type than it had at first.
+    fn convert_for_good(&mut self, line: u32, first: &Storage, retypes: &Retypes) {
+        let (schema, unknowable) = (self.schema, retypes.unknowable(&self.storage));
+        let retyped = &crate::seeing::retyped_in(&self.storage) - &unknowable;
+        for table in &schema.tables {
+            for column in &table.columns {
+                let (place, written) = ((table.id, column.id), passing::written(column.id));
+                let [was, is] = [first, &self.storage].map(|it| it.affinity(table.id, column.id));
+                if retyped.contains(&place)
+                    && !retypes.is_altered(place)
+                    && was.is_some()
+                    && was != is
+                {
+                    self.pass(table.id, [written].into_iter());
+                    let written = quote(&Names::default().column(table.id, written));
+                    let sql = format!(
+                        "UPDATE {} SET {written} = NULL WHERE {written} NOTNULL",
+                        quote(&table.name)
+                    );
+                    self.add([PlanStep { line, action: Action::Settle { sql } }]);
+                }
+            }
         }
     }
 

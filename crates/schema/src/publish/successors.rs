@@ -9,14 +9,17 @@ use crate::departures::{Departure, Place, Vacated, has, is_among, name_of};
 use crate::effects::Write;
 use crate::lens::{FormerTriggers, Stray};
 use crate::names::Names;
+use crate::plan::FIRES_FORMER_TRIGGERS;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tidewater_model::Version;
+use tidewater_model::planted::planted;
 use tidewater_model::schema::AppVersion;
-use tidewater_model::updates::ClusterVersion;
 
-/// A node of an earlier one doesn't fire a trigger that was dropped with a column which it reads.
-const FIRES_FORMER_TRIGGERS: ClusterVersion = ClusterVersion(4);
+/// Whether a migration abandons the writes to a column, by the name that one of these versions has for it.
+pub fn is_named(migration: &Migration, versions: [&AppVersion; 2], place: Place) -> bool {
+    versions.iter().any(|of| is_among(&migration.abandon_writes, &of.schema, place))
+}
 
 /// The columns whose writes the app's newest version abandons, as the migration that made it asks.
 pub fn abandoned(app: &App, migration: &Migration) -> Result<BTreeSet<Place>, Mistake> {
@@ -24,9 +27,7 @@ pub fn abandoned(app: &App, migration: &Migration) -> Result<BTreeSet<Place>, Mi
     let Some([previous, newest]) = app.steps(last, app.newest()).next() else {
         return Ok(abandoned);
     };
-    let is_named = |client: &AppVersion, it: Place| {
-        [client, &previous].iter().any(|of| is_among(&migration.abandon_writes, &of.schema, it))
-    };
+    let is_named = |client: &AppVersion, it| is_named(migration, [client, &previous], it);
     let mut objections = Objections::default();
     let is_lost = |client: &AppVersion, it: &Stray| {
         !is_named(client, it.from) && !it.changes_key(&client.schema)
@@ -55,7 +56,9 @@ pub fn abandoned(app: &App, migration: &Migration) -> Result<BTreeSet<Place>, Mi
         objections.note_strays(&strays, [&newest, &client]);
         gaps.retain(|it| is_lost(&client, &it.1));
         objections.note_gaps(app, &client, &gaps);
-        if objections.first.is_none() && migration.cluster_version < FIRES_FORMER_TRIGGERS {
+        let is_early =
+            migration.cluster_version < FIRES_FORMER_TRIGGERS && !planted("let-writes-stray");
+        if objections.first.is_none() && is_early {
             let drops =
                 |it: &Departure| !has(&newest.schema, it.from) && has(&previous.schema, it.from);
             if app.departures([&client, &newest])?.iter().any(drops) {
@@ -168,7 +171,7 @@ fn refusal(strays: &[Stray], [newest, client]: [&AppVersion; 2]) -> Mistake {
     Mistake::new(format!(
         "version {} is live and would go on writing to the old {}, and newer clients would never see \
          its {} in {}. Publish with --retire-before {}; or first publish the copy with triggers that \
-         pass those writes on, and drop the original in a later file; or, if the copy is only an \
+         pass writes both ways, and drop the original in a later file; or, if the copy is only an \
          archive, publish with {}",
         client.version,
         listed(&from),
@@ -198,7 +201,7 @@ pub fn check_passing_back(app: &App) -> Result<(), Mistake> {
             )));
         }
     }
-    Ok(())
+    super::in_step::check_corrections(app, &all)
 }
 
 /// Refuses to withdraw a release that made the copy of a move. Clients have written to that copy in
@@ -260,6 +263,6 @@ fn listed(names: &[String]) -> String {
     }
 }
 
-fn options(names: &[String]) -> String {
+pub fn options(names: &[String]) -> String {
     Vec::from_iter(names.iter().map(|name| format!("--abandon-writes {name}"))).join(" ")
 }

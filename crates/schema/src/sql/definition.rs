@@ -127,3 +127,13 @@ fn clause_starting(tokens: &Tokens, at: usize) -> Option<ClauseKind> {
         _ => return None,
     })
 }
+
+/// SQLite tries `SELECT *` on a new table that has generated columns, which fails if all are hidden.
+/// The column that this adds to such a `CREATE TABLE` takes no room in a row.
+pub(crate) fn with_a_shown_column(sql: &str) -> String {
+    let tokens = Tokens::new(sql);
+    let body = tokens.inside(3).start;
+    let mut edits = super::Edits::new(&tokens);
+    edits.replace(body..body, "shown ANY AS (NULL), ");
+    edits.apply(tokens.all())
+}

@@ -7,6 +7,7 @@ pub mod effort;
 pub(crate) mod insert;
 pub(crate) mod stars;
 pub mod tokens;
+pub(crate) mod trigger;
 pub(crate) mod type_tests;
 mod values;
 pub(crate) mod writes;

@@ -31,33 +31,8 @@ pub struct TableMapping {
     pub replaces: bool,
     /// A full-text table's columns that a `REPLACE` must read from the row that it replaces.
     pub looked_up: Vec<String>,
-    /// Those of the `kept` columns that triggers compute from others.
-    pub derived: Vec<Derived>,
-}
-
-/// A hidden column that a `REPLACE` keeps only if it leaves the `inputs` as they were. Otherwise the
-/// new row has NULL there, and the insert's trigger fills it.
-#[derive(Clone, Debug)]
-pub struct Derived {
-    pub column: String,
-    pub inputs: Vec<String>,
-    /// The table's primary key.
-    pub key: Vec<String>,
-}
-
-impl Derived {
-    /// Its value for an insert of these columns, if they include the key.
-    fn value(&self, table: &str, columns: &[String]) -> Option<String> {
-        let given =
-            |name: &String| columns.iter().position(|it| it.eq_ignore_ascii_case(name)).map(field);
-        let key = self.key.iter().map(|it| Some(format!("{} = {}", quote(it), given(it)?)));
-        let same = self
-            .inputs
-            .iter()
-            .map(|it| Some(format!("{} IS {}", quote(it), given(it).unwrap_or("NULL".into()))));
-        let tests = key.chain(same).collect::<Option<Vec<_>>>()?.join(" AND ");
-        Some(format!("(SELECT {} FROM {} WHERE {tests})", quote(&self.column), quote(table)))
-    }
+    /// Further columns that a trigger's insert keeps, if it is a `REPLACE` only because the client's statement is.
+    pub unseen: Vec<String>,
 }
 
 impl TableMapping {
@@ -65,6 +40,7 @@ impl TableMapping {
         self.reordered
             || !self.converted.is_empty()
             || !self.kept.is_empty()
+            || !self.unseen.is_empty()
             || !self.forgotten.is_empty()
     }
 
@@ -115,13 +91,6 @@ impl TableMappings {
         self.0.get(&table.to_ascii_lowercase())
     }
 
-    pub fn add_derived(&mut self, table: &str, derived: Derived) {
-        self.0
-            .get_mut(&table.to_ascii_lowercase())
-            .into_iter()
-            .for_each(|it| it.derived.push(derived.clone()));
-    }
-
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -165,30 +134,21 @@ fn rewrite_insert(tokens: &Tokens, insert: &Insert, table: &TableMapping, edits:
         None if tokens.is(insert.source.start, "DEFAULT") => Vec::new(),
         None => table.insertable.clone(),
     };
+    let says_replace = insert.on_conflict.as_ref().map_or(table.replaces, |word| word == "REPLACE");
     // A trigger's insert becomes a `REPLACE` if the statement that fires it is one.
-    let may_replace = tokens.is(0, "CREATE")
-        || insert.on_conflict.as_ref().map_or(table.replaces, |word| word == "REPLACE");
+    let may_replace = says_replace || tokens.is(0, "CREATE");
     // A database's own trigger may name a column that this client doesn't know.
     let is_kept =
         |kept: &&String| may_replace && !columns.iter().any(|it| it.eq_ignore_ascii_case(kept));
-    let derived = table.derived.iter().filter(|it| is_kept(&&it.column));
-    let derived = Vec::from_iter(
-        derived.filter_map(|it| Some((&it.column, it.value(&insert.table, &columns)?))),
-    );
-    let kept = table
-        .kept
-        .iter()
-        .filter(|it| is_kept(it) && derived.iter().all(|own| own.0 != *it))
-        .map(|column| format!("{KEEP}{column}"));
-    let given = columns.iter().chain(derived.iter().map(|it| it.0)).cloned();
-    let mut listed: Vec<_> = given.chain(kept).map(|name| quote(&name)).collect();
+    let kept = table.kept.iter().chain(table.unseen.iter().filter(|_| !says_replace));
+    let kept = kept.filter(is_kept).map(|column| format!("{KEEP}{column}"));
+    let mut listed: Vec<_> = columns.iter().cloned().chain(kept).map(|name| quote(&name)).collect();
     let is_rowid =
         |name: &String| ["rowid", "_rowid_", "oid"].iter().any(|it| name.eq_ignore_ascii_case(it));
     // A column with the table's own name makes the insert a command.
     let is_command = columns.iter().any(|name| name.eq_ignore_ascii_case(&insert.table));
     let rowid = columns.iter().position(is_rowid).filter(|_| may_replace && !is_command);
     let mut values = table.values(&columns);
-    values.extend(derived.iter().map(|it| it.1.clone()));
     if let Some(rowid) = rowid.map(field) {
         for column in table.looked_up.iter().map(|column| quote(column)) {
             let from = quote(&insert.table);

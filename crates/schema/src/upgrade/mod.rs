@@ -10,6 +10,7 @@ mod heirs;
 pub mod index_doubts;
 mod inputs;
 mod keys;
+mod lock;
 mod lookups;
 mod lost_words;
 mod missed_defaults;
@@ -42,6 +43,7 @@ use change_counters::ChangeCounters;
 pub use heirs::has_heirs;
 pub use inputs::Inputs;
 use keys::TouchedKeys;
+use lock::LockTest;
 use lookups::Rows;
 pub use lost_words::{is_sound_by_itself, may_have_lost_words, segments_of};
 pub use partings::Partings;
@@ -414,6 +416,18 @@ impl<'a> Upgrader<'a> {
                     counts_empty_copies: is_converted(version),
                     ..way
                 };
+                let lock = match stages.last() {
+                    None => LockTest::default(),
+                    Some(end) => {
+                        let end = (&end.storage, &Names::of(&end.schema));
+                        LockTest::new(
+                            app,
+                            &*published(version)?,
+                            [(&shape.storage, &shape.names), end],
+                        )?
+                    }
+                };
+                let forbidden = lock.count(connection)?;
                 for stage in stages {
                     shape = self.stage(shape, stage, way, change_counters)?;
                 }
@@ -422,6 +436,7 @@ impl<'a> Upgrader<'a> {
                 self.restore_written(&shape, &|_, _| true)?;
                 steps::drop_temporary_tables(connection)?;
                 self.settle_children(&shape)?;
+                lock.check(connection, &forbidden)?;
             }
             if self.retyping.is_some() {
                 self.note_partings(&shape, &plan(version)?.storage, false)?;

@@ -9,8 +9,8 @@ use crate::names::HIDDEN;
 use crate::own::OwnRows;
 use crate::plan::Merge;
 use crate::sql::affinity::{Affinity, allowed_classes};
-use crate::sql::definition::{ClauseKind, is_constant};
-use crate::sql::{Edits, Tokens, commas, quote};
+use crate::sql::definition::{ClauseKind, is_constant, with_a_shown_column};
+use crate::sql::{commas, quote};
 use crate::storage::{Storage, StoredColumn, StoredTable};
 use crate::text;
 use rusqlite::{Connection, OptionalExtension};
@@ -88,7 +88,12 @@ pub fn reshape(
         if kept.transpose()? != Some(true) {
             let new_name = format!("{NEW}{name}");
             let sql = to.names.render_moved(&table.template(None), Some((table.id, &new_name)));
-            connection.execute(&with_a_shown_column(&sql, table, to), [])?;
+            let is_hidden =
+                |it: &StoredColumn| to.names.column(table.id, it.id).starts_with(HIDDEN);
+            match table.columns.iter().all(is_hidden) {
+                true => connection.execute(&with_a_shown_column(&sql), [])?,
+                false => connection.execute(&sql, [])?,
+            };
             if let Some(old) = old {
                 Rebuild { connection, from, to, old, new: table, merge, way }
                     .fill(&new_name, touched)?;
@@ -161,19 +166,6 @@ pub fn follow_in_own(
         ))),
         None => Ok(()),
     }
-}
-
-/// SQLite tries `SELECT *` on a new table that has generated columns, which fails if all are hidden.
-/// The column that this adds takes no room in a row.
-fn with_a_shown_column(sql: &str, table: &StoredTable, shape: &NamedStorage) -> String {
-    if !table.columns.iter().all(|it| shape.names.column(table.id, it.id).starts_with(HIDDEN)) {
-        return sql.to_owned();
-    }
-    let tokens = Tokens::new(sql);
-    let body = tokens.inside(3).start;
-    let mut edits = Edits::new(&tokens);
-    edits.replace(body..body, "shown ANY AS (NULL), ");
-    edits.apply(tokens.all())
 }
 
 /// Up to 0.3.0, a plan could take an app's table for a virtual table's, and so leave it out.

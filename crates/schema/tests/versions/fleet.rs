@@ -1,6 +1,6 @@
 //! An app and one of its databases.
 
-use rusqlite::Connection;
+use rusqlite::{Connection, MAIN_DB};
 use std::sync::Arc;
 use tidewater_formats::cluster::Spoken;
 use tidewater_model::{Timestamp, Value, Version};
@@ -17,12 +17,26 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn new(sql: &str) -> Self {
-        let connection = Connection::open_in_memory().unwrap();
-        connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL").unwrap();
-        let mut fleet =
-            Self { app: App::default(), connection, stored: Version(0), is_home: true, entropy: 0 };
+        let mut fleet = Self::of(App::default());
         fleet.publish(sql);
         fleet
+    }
+
+    /// With a database that has yet to be made.
+    pub fn of(app: App) -> Self {
+        let connection = Connection::open_in_memory().unwrap();
+        connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL").unwrap();
+        Self { app, connection, stored: Version(0), is_home: true, entropy: 0 }
+    }
+
+    /// With a copy of the database.
+    pub fn fork(&mut self) -> Self {
+        self.upgrade().unwrap();
+        let mut copy = Self { stored: self.stored, ..Self::of(self.app.clone()) };
+        let file = self.connection.serialize(MAIN_DB).unwrap();
+        copy.connection.deserialize_read_exact(MAIN_DB, &file[..], file.len(), false).unwrap();
+        copy.connection.execute_batch("PRAGMA foreign_keys = ON").unwrap();
+        copy
     }
 
     pub fn try_publish(&mut self, sql: &str, retire_before: Option<u32>) -> Result<(), Mistake> {
@@ -91,15 +105,20 @@ impl Fleet {
 
     /// The rows as SQL literals, with `|` between values and a space between rows.
     pub fn try_sql(&mut self, version: u32, sql: &str) -> Result<String, String> {
+        let rows = self.unchecked_sql(version, sql);
+        let damage = our_rows(&self.connection, "PRAGMA integrity_check");
+        assert_eq!(damage.as_deref(), Ok("'ok'"), "after {sql}");
+        rows
+    }
+
+    /// As [`Fleet::try_sql`], without a search for damage.
+    pub fn unchecked_sql(&mut self, version: u32, sql: &str) -> Result<String, String> {
         self.upgrade().map_err(|failure| failure.to_string())?;
         let lens =
             self.app.lens(self.stored, Some(Version(version))).map_err(|error| error.message)?;
         lens.fit(&self.connection).unwrap();
         lens.check_own_table(&self.connection, sql).map_err(|error| error.message)?;
-        let rows = our_rows(&self.connection, &lens.rewrite(sql).map_err(|error| error.message)?);
-        let damage = our_rows(&self.connection, "PRAGMA integrity_check");
-        assert_eq!(damage.as_deref(), Ok("'ok'"), "after {sql}");
-        rows
+        our_rows(&self.connection, &lens.rewrite(sql).map_err(|error| error.message)?)
     }
 
     #[track_caller]

@@ -36,6 +36,14 @@ fn rebuild(columns: &str, values: &str) -> String {
     )
 }
 
+/// The planted bug accepts what earlier versions of Tidewater did.
+fn publish_unchecked(fleet: &mut Fleet, sql: &str) {
+    plant(Some("let-writes-stray"));
+    fleet.publish(sql);
+    plant(None);
+}
+
+/// Its triggers go in one direction, so a contraction must abandon older clients' writes. They still fire.
 fn expanded() -> Fleet {
     let mut fleet = Fleet::new(JOBS);
     fleet.sql(1, "INSERT INTO jobs(id, price) VALUES (1, 5)");
@@ -144,13 +152,14 @@ fn older_clients_keep_a_column_up_through_several_conversions() {
         [contract("price", "cents"), rebuild("title, site, cents INT", "title, site, cents")]
     {
         let mut fleet = expanded();
-        fleet.publish(&last);
+        fleet.publish_abandoning(&last, "jobs.price");
         fleet.publish("ALTER TABLE jobs ADD tax; UPDATE jobs SET tax = 1");
         fleet.publish(&format!(
             "ALTER TABLE jobs ADD mills; UPDATE jobs SET mills = cents * 10; {}",
             keeping_up("cents", "mills", 10).concat()
         ));
-        fleet.publish(&(contract("cents", "mills") + "ALTER TABLE jobs RENAME mills TO price"));
+        let last = contract("cents", "mills") + "ALTER TABLE jobs RENAME mills TO price";
+        fleet.publish_abandoning(&last, "jobs.cents");
         fleet.sql(1, "UPDATE jobs SET price = 9");
         fleet.sql(1, "INSERT INTO jobs(id, price) VALUES (2, 2)");
         fleet.sql(3, "INSERT INTO jobs(id, cents) VALUES (3, 30)");
@@ -166,7 +175,8 @@ fn an_older_clients_replace_reaches_the_column_that_triggers_keep_up() {
     for (newest, price) in [(3, 7), (4, 8)] {
         fleet.sql(1, &format!("REPLACE INTO jobs(id, price) VALUES (1, {price})"));
         assert_eq!(fleet.sql(newest, "SELECT cents, note FROM jobs"), format!("{price}00|'kept'"));
-        fleet.publish(&if newest == 3 { contract("price", "cents") } else { String::new() });
+        let next = if newest == 3 { contract("price", "cents") } else { String::new() };
+        fleet.publish_abandoning(&next, "jobs.price");
     }
 }
 
@@ -219,7 +229,8 @@ fn a_copied_table_needs_a_trigger_for_each_kind_of_write() {
     }
     let mut fleet = Fleet::new(JOBS);
     fleet.publish(&(COPY.to_owned() + &triggers.concat()));
-    fleet.publish("DROP TABLE jobs");
+    assert!(fleet.refusal("DROP TABLE jobs").contains("pass those writes back"));
+    publish_unchecked(&mut fleet, "DROP TABLE jobs");
     fleet.sql(1, "INSERT INTO jobs(id, title) VALUES (1, 'Pump'), (2, 'Valve')");
     fleet.sql(1, "UPDATE jobs SET title = 'Drain', id = id");
     fleet.sql(1, "DELETE FROM jobs WHERE id = 1");
@@ -248,7 +259,7 @@ fn a_withdrawal_drops_writes_to_a_copy_only_if_it_names_that() {
 
     let mut fleet = expanded();
     withdrawn(&fleet, &[]).unwrap();
-    fleet.publish(&contract("price", "cents"));
+    fleet.publish_abandoning(&contract("price", "cents"), "jobs.price");
     fleet.app = withdrawn(&fleet, &[]).unwrap();
     assert!(withdrawn(&fleet, &[]).unwrap_err().ends_with("--abandon-writes jobs.cents"));
     withdrawn(&fleet, &["jobs.cents"]).unwrap();
@@ -326,9 +337,11 @@ fn triggers_that_came_after_the_copy_need_another_copy() {
     let mut fleet = Fleet::new(JOBS);
     fleet.publish(CONVERT);
     fleet.sql(1, "INSERT INTO jobs(id, price) VALUES (1, 5)");
-    fleet.publish(&keeping_up("price", "cents", 100).concat());
-    assert!(fleet.refusal(&contract("price", "cents")).contains("Copy every row again"));
-    fleet.publish(&format!("UPDATE jobs SET cents = price * 100; {}", contract("price", "cents")));
+    fleet.publish(BOTH_COLUMNS);
+    let last =
+        "DROP TRIGGER add_price; DROP TRIGGER set_price;".to_owned() + &contract("price", "cents");
+    assert!(fleet.refusal(&last).contains("Copy every row again"));
+    fleet.publish(&format!("UPDATE jobs SET cents = price * 100; {last}"));
     assert_eq!(fleet.sql(4, "SELECT cents FROM jobs"), "500");
 }
 
@@ -462,12 +475,11 @@ fn a_new_trigger_on_the_new_column_does_not_replace_the_one_that_fills_it() {
     let mut fleet = expanded();
     let floor = "CREATE TRIGGER floor AFTER INSERT ON jobs WHEN new.cents < 0
         BEGIN UPDATE jobs SET cents = 0 WHERE id = new.id; END;";
-    fleet.publish(&(contract("price", "cents") + floor));
+    fleet.publish_abandoning(&(contract("price", "cents") + floor), "jobs.price");
     fleet.sql(1, "INSERT INTO jobs(id, price) VALUES (2, 7)");
     assert_eq!(fleet.sql(3, "SELECT cents FROM jobs"), "500 700");
 }
 
-/// The planted bug publishes as Tidewater 0.4.1 did.
 #[test]
 fn a_move_that_was_published_unchecked_fails_older_writes_until_they_are_abandoned() {
     for (sql, stray, harmless) in [
@@ -486,9 +498,7 @@ fn a_move_that_was_published_unchecked_fails_older_writes_until_they_are_abandon
     ] {
         let mut fleet = Fleet::new(JOBS);
         fleet.sql(1, "INSERT INTO jobs(id, price) VALUES (1, 5)");
-        plant(Some("let-writes-stray"));
-        fleet.publish(&sql);
-        plant(None);
+        publish_unchecked(&mut fleet, &sql);
         fleet.publish("DELETE FROM log");
         assert!(fleet.try_sql(1, stray).unwrap_err().contains("--abandon-writes jobs"), "{stray}");
         fleet.sql(1, harmless);
@@ -551,7 +561,7 @@ fn a_replace_keeps_a_column_that_its_trigger_might_not_fill_again() {
 #[test]
 fn a_withdrawn_release_without_the_triggers_leaves_a_gap() {
     let mut fleet = expanded();
-    fleet.publish("DROP TRIGGER set_cents");
+    publish_unchecked(&mut fleet, "DROP TRIGGER set_cents");
     fleet.app = withdraw(&fleet.app, Timestamp::default(), &[]).unwrap();
     assert!(fleet.refusal(&contract("price", "cents")).contains("version 3 had no trigger"));
 }
@@ -570,7 +580,7 @@ fn what_an_earlier_release_set_from_a_column_counts_beside_its_sound_conversion(
 }
 
 #[test]
-fn a_repair_a_summary_and_a_backup_are_no_copies() {
+fn a_summary_and_a_backup_are_no_copies_but_choosing_rows_is() {
     let count = |result: &str| {
         format!(
             "ALTER TABLE sites ADD n; UPDATE sites SET n = (SELECT {result} FROM jobs WHERE site = sites.id)"
@@ -579,8 +589,8 @@ fn a_repair_a_summary_and_a_backup_are_no_copies() {
     let (repair, table) = ("UPDATE jobs SET title = 'free' WHERE price = 0", "DROP TABLE jobs");
     let backup = "CREATE TABLE jobs_2026 AS SELECT * FROM jobs";
     for (earlier, drop, is_move) in [
-        (repair, DROP, false),
-        ("UPDATE sites SET name = 'busy' WHERE id IN (SELECT site FROM jobs)", table, false),
+        (repair, DROP, true),
+        ("UPDATE sites SET name = 'busy' WHERE id IN (SELECT site FROM jobs)", table, true),
         (&count("count(*)"), table, false),
         (&count("coalesce(sum(price), 0)"), DROP, false),
         (backup, DROP, false),
@@ -594,6 +604,15 @@ fn a_repair_a_summary_and_a_backup_are_no_copies() {
         (&count("group_concat(title)"), table, true),
         (&count("count(*) * price"), DROP, true),
         (backup, table, true),
+        (
+            &format!(
+                "{backup}; ALTER TABLE jobs ADD n; UPDATE jobs SET n = (SELECT price FROM jobs_2026)"
+            ),
+            DROP,
+            true,
+        ),
+        ("INSERT INTO leads SELECT id, title FROM jobs WHERE price > 0", DROP, true),
+        ("INSERT INTO leads SELECT id, title FROM jobs ORDER BY price", DROP, false),
         (backup, &format!("ALTER TABLE jobs_2026 DROP title; {DROP}"), true),
     ] {
         let mut fleet = Fleet::new(JOBS);
@@ -735,10 +754,9 @@ fn triggers_that_test_or_correct_a_converted_value_see_an_older_clients_write() 
         ),
     ] {
         let mut fleet = expanded();
-        fleet.publish(&format!(
-            "{} {total} CREATE TRIGGER rule {rule}; END",
-            contract("price", "cents")
-        ));
+        let last =
+            format!("{} {total} CREATE TRIGGER rule {rule}; END", contract("price", "cents"));
+        fleet.publish_abandoning(&last, "jobs.price");
         assert_eq!(fleet.try_sql(1, "UPDATE jobs SET price = -1").is_ok(), expected == "0|0");
         assert_eq!(fleet.sql(3, "SELECT cents, what FROM jobs, log"), expected);
     }

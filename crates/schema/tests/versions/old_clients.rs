@@ -383,7 +383,14 @@ fn a_hidden_trigger_leaves_no_trace_in_a_clients_counts() {
 
 #[test]
 fn a_dropped_formula_reads_null_from_what_is_no_json() {
-    for formula in ["(d ->> 'a')", "(upper(JSON_EXTRACT(d, '$.a'))) STORED", "(d -> '$' ->> 'a')"] {
+    for formula in [
+        "(d ->> 'a')",
+        "(upper(JSON_EXTRACT(d, '$.a'))) STORED",
+        "(d -> '$' ->> 'a')",
+        "(json_object('in', d ->> '$') ->> 'in' ->> 'a')",
+        "(json_extract(CASE WHEN d NOTNULL THEN coalesce(d, '') END, '$.a'))",
+        "(iif(typeof(d) = 'blob', d ->> 'a', '' || d ->> 'a'))",
+    ] {
         let mut fleet = Fleet::new(&format!("CREATE TABLE t(d, a AS {formula})"));
         fleet.sql(1, "INSERT INTO t VALUES ('{a:\"A\"}'), (jsonb_object('a', 'B'))");
         fleet.publish("ALTER TABLE t DROP a");

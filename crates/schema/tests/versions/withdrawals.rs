@@ -170,7 +170,12 @@ fn a_withdrawal_gives_children_back_only_to_the_same_parents() {
     for (file, write, is_same) in [
         (anew.clone(), "INSERT INTO t VALUES (1, 'South')", false),
         (anew + "INSERT INTO t VALUES (1, 'North')", "INSERT INTO t VALUES (2, 'South')", true),
-        (other("name") + "INSERT INTO u VALUES (1, 'N')", "INSERT INTO u VALUES (2, 'S')", true),
+        (other("name") + "INSERT INTO u VALUES (1, 'N')", "INSERT INTO u VALUES (2, 'S')", false),
+        (
+            other("name") + "INSERT INTO u VALUES (1, 'North')",
+            "INSERT INTO u VALUES (2, 'S')",
+            true,
+        ),
         (other("name") + "INSERT INTO u VALUES (2, 'E')", "INSERT INTO u VALUES (1, 'S')", false),
         (other("title"), "INSERT INTO u VALUES (1, 'South')", false),
         (all("name", "name"), "UPDATE u SET name = 'E' WHERE id = 2", true),
@@ -260,7 +265,7 @@ fn a_withdrawal_knows_constants_by_all_columns_of_their_key() {
         let child = "CREATE TABLE c(a, b, FOREIGN KEY (a, b) REFERENCES t(a, b))";
         let mut fleet = Fleet::new(&(table("Done") + child));
         fleet.sql(1, "INSERT INTO t VALUES ('it''s', 2, 'North')");
-        fleet.publish(&format!("DELETE FROM c; DROP TABLE t; {}", table("Finished")));
+        fleet.publish(&format!("DELETE FROM c; DROP TABLE t; {}", table("Done")));
         fleet.sql(2, "INSERT INTO t VALUES ('it''s', 2, 'South')");
         fleet.sql(2, &format!("INSERT INTO c VALUES ({key})"));
         fleet.withdraw();

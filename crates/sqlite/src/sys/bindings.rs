@@ -236,12 +236,15 @@ structures! {
             pub parent_name: Text = "zTo" @ 16;
             pub deferred: u8 = "isDeferred" @ 44;
             pub first_child_column: i32 = "aCol[0].iFrom" @ 64;
+            column_count: i32 = "nCol" @ 40;
         }
+        unsafe_calls { parent_column(place: i32) -> Option<Text> = "it->aCol[place].zCol"; }
     }
 
     Trigger = "Trigger" {
         fields {
             pub name: Option<Text> = "zName" @ 0;
+            pub columns: Option<IdList> = "pColumns" @ 32;
             pub next: Option<Trigger> = "pNext" @ 64;
         }
     }
@@ -429,12 +432,14 @@ structures! {
             pub vdbe: Vdbe = "pVdbe" @ 16;
             first_named: Address = "twNamed" @ 24;
             pub upsert: Option<Upsert> = "twUpsert" @ 48;
-            pub errors: i32 = "nErr" @ 68 | 72;
-            cursors, cursors_mut: i32 = "nTab" @ 72 | 76;
-            registers, registers_mut: i32 = "nMem" @ 76 | 80;
-            own_row, own_row_mut: i32 = "iSelfTab" @ 84 | 88;
-            pub trigger_table: Option<Table> = "pTriggerTab" @ 168;
-            constraint, constraint_mut: Inline = "u1.cr.constraintName" @ 264;
+            pub replacement, replacement_mut: i32 = "twReplacement" @ 56;
+            pub inherits_replace, inherits_replace_mut: bool = "twInheritsReplace" @ 60;
+            pub errors: i32 = "nErr" @ 72 | 76;
+            cursors, cursors_mut: i32 = "nTab" @ 76 | 80;
+            registers, registers_mut: i32 = "nMem" @ 80 | 84;
+            own_row, own_row_mut: i32 = "iSelfTab" @ 88 | 92;
+            pub trigger_table: Option<Table> = "pTriggerTab" @ 168 | 176;
+            constraint, constraint_mut: Inline = "u1.cr.constraintName" @ 264 | 272;
         }
         calls {
             pub is_in_returning() -> bool = "it->bReturning";
@@ -451,6 +456,8 @@ structures! {
                 "sqlite3ComputeGeneratedColumns(it, columns, table)";
             pub open_to_read(table: Table, cursor: i32) =
                 "sqlite3OpenTable(it, cursor, sqlite3SchemaToIndex(it->db, table->pSchema), table, OP_OpenRead)";
+            pub code_trigger(trigger: Trigger, table: Table, rows: i32, on_error: u8, if_ignored: i32) =
+                "sqlite3CodeRowTriggerDirect(it, trigger, table, rows, on_error, if_ignored)";
             pub code_unique_failure(index: Index) = "sqlite3UniqueConstraint(it, OE_Abort, index)";
             report(text: Text) = r#"sqlite3ErrorMsg(it, "%s", text)"#;
             print(text: Text) -> Address = r#"sqlite3MPrintf(it->db, "%s", text)"#;
@@ -636,7 +643,7 @@ constants! {
         TF_HasStat1 = 16, TF_WithoutRowid = 128,
     }
     u64 {
-        SQLITE_IgnoreChecks = 512,
+        SQLITE_IgnoreChecks = 512, SQLITE_RecTriggers = 8192,
     }
     // Others.
     i8 {

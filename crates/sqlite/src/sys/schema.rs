@@ -92,6 +92,14 @@ impl Index {
     }
 }
 
+impl ForeignKey {
+    /// Their names, or `None` for each if it refers to the primary key without naming that.
+    pub fn parent_columns(self) -> impl Iterator<Item = Option<Text>> {
+        // SAFETY: the key has so many.
+        (0..self.column_count()).map(move |place| unsafe { self.parent_column(place) })
+    }
+}
+
 impl KeyInfo {
     pub fn sort_flags(self) -> Array<Field<u8>> {
         // SAFETY: each field has a byte.

@@ -212,6 +212,7 @@ fn write(
     repeatable.start_keyed(writes.published_at.max(inputs.last_write), key, writes.version);
     tidewater_sqlite::spill_rowids(connection);
     tidewater_sqlite::seed_rowids(connection, writes.version.0.into());
+    let forbidden = writes.lock.count(connection)?;
     for (sql, settings) in &writes.statements {
         connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, settings.foreign_keys)?;
         recorder.watch(lens.clone());
@@ -222,6 +223,7 @@ fn write(
             connection.execute_batch(steps::STOP_DEFERRING)?;
         }
     }
+    writes.lock.check(connection, &forbidden)?;
     require(recorder.take_fates().is_empty(), "a dropped key has children to settle")
 }
 

@@ -8,6 +8,7 @@ use crate::App;
 use crate::plan::{Action, Plan, PlanStep, StatementSettings};
 use crate::sql::Tokens;
 use crate::text::{self, Row};
+use crate::upgrade::lock::LockTest;
 use rusqlite::Connection;
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -46,6 +47,7 @@ pub(super) struct Writes {
     pub published_at: Timestamp,
     pub secret: [u8; 32],
     pub statements: Vec<(String, StatementSettings)>,
+    pub lock: LockTest,
 }
 
 impl Route {
@@ -110,7 +112,9 @@ fn legs(app: &App, [from, to]: [Version; 2]) -> rusqlite::Result<Vec<Leg>> {
             let next = NamedStorage::with_keys(stage.storage, &stage.schema, version, &dropped);
             let statements = stage.steps.iter().map(|step| plain_write(step, &next));
             let statements = statements.collect::<Result<Vec<_>, _>>()?;
-            let writes = Writes { version, published_at: running.published_at, secret, statements };
+            let lock = LockTest::new(app, &running, [(&next.storage, &next.names); 2])?;
+            let writes =
+                Writes { version, published_at: running.published_at, secret, statements, lock };
             go_to(next, (!writes.statements.is_empty()).then(|| writes.into()))?;
         }
     }
