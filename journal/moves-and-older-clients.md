@@ -117,12 +117,12 @@ where the converting trigger's own `UPDATE OF` doesn't say which updates convert
 A fourth tester, also a model, tried 36 ordinary histories, and found about ten that 0.4.1 published and we refused. A drop loses its column's values on purpose, so a refusal is only right where a copy
 takes the original's place. `effects/consulting.rs` and `App::is_backup` now leave out repairs, summaries and backups, by rules that the manual states. Copying again no longer casts doubt on the clients of the first copy.
 
-These rules draw a line where effects alone draw none. Folding a flag into an older column in one release, and dropping the flag in a later one, looks exactly like a repair, and is now published. So is collapsing a table into its sums.
+These rules draw a line where effects alone draw none. Folding a flag into an older column in one release, and dropping the flag in a later one, looks exactly like a repair, so 0.5.0 published it, and both are [refused again](bugs/publishing-accepts-conversions-that-lose-writes.md). Collapsing a table into its sums is published.
 Adding a column, filling it in a later release with no triggers, and then dropping the original is still refused, even if the clients wrote both. Nothing shows that they did.
 
 ## What stays open
 
-- What a trigger's `WHEN` or `WHERE` lets through is not judged. A trigger that uses a view which the older version lacks passes nothing on.
+- What a trigger's `WHEN` or `WHERE` lets through is judged only [on samples](trying-conversions.md). A trigger that uses a view which the older version lacks passes nothing on.
 
 ## An upgrade that is put off
 

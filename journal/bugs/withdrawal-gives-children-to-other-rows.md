@@ -14,7 +14,10 @@
 - **Now** a copy's parents are the same only if the new one holds what the release's own statement makes of the old one. For a while we also trusted
   triggers that pass inserts and deletes both ways, until testers gave them a `WHEN`, and pruned the copy. Triggers that do keep the tables alike pass the comparison anyway. An edited parent therefore fails its database's upgrade. The refusal that asks for `--abandon-writes` says so beforehand, and naming the
   child's column waives the step. A copy that goes by way of another table, or computes its keys, is compared by its columns' names.
-- **Not judged:** A constant counts as the old row with its key, whatever it holds. Withdrawals that are already stored keep the steps that they have.
+- **Seeded rows** were still left out, until a tester of 0.5.0, which was a model, had a seeded installation become a workspace's own painting job. They are now compared too, but for columns
+  with a computed default, such as a timestamp. A reworded label can't be told from another row, so it fails the upgrade unless the child's column is abandoned.
+  `wrong_withdrawal_gives_a_seeded_parents_children_to_a_row_of_the_workspace` shows it.
+- **Not judged:** Withdrawals that are already stored keep the steps that they have.
 - **Tests:** `wrong_withdrawal_gives_children_to_the_old_tables_rows`, `a_withdrawal_gives_children_back_only_to_the_same_parents`,
   `a_withdrawal_knows_constants_by_all_columns_of_their_key` and `stop_withdrawal_of_a_refilled_lookup_table_strands_its_databases`.
   `wrong_withdrawal_of_a_copied_parent_gives_children_to_other_rows` has such a copy. `wrong_withdrawal_mixes_up_parents_that_two_versions_added` meets that refusal.

@@ -1,4 +1,4 @@
-"""A dropped generated column still fails the newest version's writes, if it parses JSON that it has computed."""
+"""A dropped generated column fails the newest version's writes, if it parses JSON that it has computed."""
 
 from harness import finish
 from schemas_kit import workspace

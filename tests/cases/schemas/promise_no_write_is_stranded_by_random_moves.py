@@ -1,7 +1,8 @@
 """Random releases copy, convert, split and merge data, while the clients of every live version write.
 
 After the last retirement, each acknowledged write must be in the database and in the lake, unless a
-release abandoned it. A release that has triggers for every write must never be refused.
+release abandoned it. A release that has triggers for every write may be refused only because they go in
+one direction. It is then published with `--abandon-writes`, and must still pass every write on.
 
 `--seeds FIRST COUNT` picks other seeds. Each of two planted bugs must then make the check fail.
 """
@@ -214,6 +215,9 @@ class Story:
         try:
             self.publish(last, move.tables)
         except Failure as failure:
+            if style == "with triggers" and "pass those writes back" in failure.message:
+                self.publish(last, move.tables, "abandoning")
+                return
             if style == "with triggers" or "--abandon-writes" not in failure.message:
                 raise
             self.publish(last, move.tables, self.r.choice(["abandoning", "abandoning", "retiring"]))

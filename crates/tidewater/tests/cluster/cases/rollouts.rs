@@ -24,7 +24,7 @@ cases! {
     stop_archive_with_its_own_key_is_refused_as_a_rename,
     stop_database_can_never_leave_a_withdrawn_version,
     stop_database_cannot_leave_a_withdrawn_version_that_retired_the_last,
-    stop_dropped_formula_on_nested_json_fails_newer_writes fails with "malformed JSON",
+    stop_dropped_formula_on_nested_json_fails_newer_writes,
     stop_dropped_generated_column_fails_the_newest_versions_writes,
     stop_old_clients_inserts_fail_after_a_cascade_skips_their_index,
     stop_old_clients_inserts_fail_if_the_index_trigger_also_counts,

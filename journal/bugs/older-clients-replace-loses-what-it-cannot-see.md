@@ -1,0 +1,14 @@
+# An older client's `REPLACE` loses what it can't see
+
+- **Found by:** a tester of 0.5.0, which was a model
+- **How it showed:** A `REPLACE` by a unique key never reached a converted column, and a lookup kept its old id. Others deleted the row's children in a newer table,
+  wiped the columns that only a table's copy had, or deleted another row by a newer unique key that a trigger filled.
+- **Cause:** SQLite deletes the row and inserts another, and every trigger inherits the `REPLACE`. We kept only the row's own hidden columns, and guessed from the triggers' text which of them to empty.
+- **Fix:** The insert now reads the row that it replaces (`sqlite/src/replacing.rs`), and the lens marks the triggers that write what the client can't see (`lens/saves.rs`).
+  Those take the write for an update of the columns that changed. A foreign key that the client lacks takes no action if its parent's key stays, and the write fails if the key changes from under children.
+  A trigger that only inherits the `REPLACE` deletes no row by a newer key, keeps the columns that it doesn't list, and keeps its own `OR IGNORE`.
+- **Tried and dropped:** These went no further than a design. Emptying a derived column when its inputs change needs proof that the insert's trigger will fill it, which is the guess that had failed.
+  Only skipping the cascade doubles the rows that an insert's trigger adds to a child. Firing the delete's triggers when the key changes can remove the new row, if they go by another key.
+- **Cost:** Such a `REPLACE` seeks its row once more. Every insert of that client into such a table is compiled as for a table with a trigger.
+- **Still open:** If a `REPLACE` gives a row another id, a copy that lacks the unique key keeps the old row too, as in SQLite. With `recursive_triggers` on, every trigger sees a delete and an insert.
+- **Tests:** `versions/saves.rs` and `versions/laws`, `loss_replace_by_a_unique_key_never_reaches_a_converted_column`, and the three cases `loss_older_clients_replace_*`.
