@@ -177,3 +177,27 @@ def test_a_slow_generator_keeps_its_transaction_and_one_that_fails_its_rows(db: 
         with pytest.raises(KeyError):
             connection.executemany(INSERT, rows())
     assert db.values() == list(range(5 * (TRANSACTION_IDLE_SECONDS + 1)))
+
+
+def test_regexp_works_in_a_statement_and_never_in_a_schema(db: Database) -> None:
+    connection = db.connect(autocommit=True)
+    connection.executemany(INSERT, [["Pump 12"], ["pümp"], [12], [None]])
+    for pattern, expected in [
+        (r"^\w+ \d{2}$", [1, 0, 0, None]),
+        ("(?i)^P(u|Ü)MP", [1, 1, 0, None]),
+        ("12", [1, 0, 1, None]),
+    ]:
+        found = connection.execute("SELECT a REGEXP ? FROM t", [pattern])
+        assert [row[0] for row in found] == expected
+    for sql in [
+        "SELECT 'a' REGEXP '('",
+        "SELECT 'a' REGEXP '(a{1000}){1000}'",
+        "SELECT printf('%.8000000c', 'a') REGEXP '(a?){5000}b'",
+        "CREATE TABLE checked (a CHECK (a REGEXP 'b'))",
+        "CREATE INDEX partial ON t (a) WHERE a REGEXP 'b'",
+        "ALTER TABLE t ADD COLUMN b CHECK (b REGEXP 'b')",
+        "ALTER TABLE t ADD COLUMN b AS (a REGEXP 'b')",
+    ]:
+        with pytest.raises(sqlite3.OperationalError, match="(?i)regexp|non-deterministic"):
+            connection.execute(sql)
+    assert len(db.values()) == 4

@@ -1,6 +1,8 @@
 //! Opens a connection over the VFS, with every hook and every stateful function sent to the host.
 
-use super::{File, functions, prepared, replacing_host, row_hook, savepoints, vfs, with_host};
+use super::{
+    File, functions, prepared, regexp, replacing_host, row_hook, savepoints, vfs, with_host,
+};
 use crate::halt::STEPS_BETWEEN_LOOKS;
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::hooks::{AuthContext, Authorization};
@@ -36,6 +38,7 @@ impl Handle {
             handle.install_hooks()?;
             handle.replace_stateful_functions()?;
             functions::register(&handle)?;
+            regexp::register(&handle)?;
         }
         Ok(handle)
     }

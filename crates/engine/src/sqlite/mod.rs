@@ -13,6 +13,7 @@ pub mod last_words;
 mod pacing;
 mod prefetch;
 mod prepared;
+mod regexp;
 mod row_hook;
 mod savepoints;
 mod vfs;

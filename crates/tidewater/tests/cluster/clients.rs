@@ -6,6 +6,7 @@ use tidewater_model::config::Role;
 use tidewater_net::loopback::Ports;
 
 const LIBSQL: &[&str] = &["node", "--test", "js/libsql.test.js"];
+const PYTEST: &[&str] = &[".venv/bin/pytest", "-q", "-p", "no:cacheprovider"];
 
 fn succeed(command: &mut Command) {
     let output = command.current_dir(repository().join("tests/clients")).output().unwrap();
@@ -96,7 +97,27 @@ fn the_package_fails_no_request_and_doubles_no_write_as_edges_fail() {
 
 #[test]
 fn python_libsql_and_sqlalchemy_work() {
-    run("python", &[".venv/bin/pytest", "-q", "-p", "no:cacheprovider", "python"]);
+    run("python", &[PYTEST, &["python/test_clients.py"]].concat());
+}
+
+#[test]
+fn the_python_package_works() {
+    run("python", &[PYTEST, &["python/test_package.py", "python/test_session.py"]].concat());
+}
+
+#[test]
+fn the_python_package_passes_sqlalchemys_suite_for_dialects() {
+    run("python", &["bash", "dialect/run"]);
+}
+
+#[test]
+fn the_python_package_repeats_what_the_table_says() {
+    succeed(&mut tests("python", &[PYTEST, &["python/test_repeats.py"]].concat()));
+}
+
+#[test]
+fn the_packages_for_javascript_repeat_what_the_table_says() {
+    succeed(&mut tests("sync", &["node", "--test", "js/repeats.test.js"]));
 }
 
 #[test]
