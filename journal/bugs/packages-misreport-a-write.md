@@ -28,6 +28,7 @@ and at most 50,000 wait for one edge. A transaction's upload no longer waits beh
 - Cancelling a slow try and doubling the wait. A sound statement of 25 s would be cancelled at 5 s, 15 s and 35 s, and never finish.
 - `BEGIN IMMEDIATE; ROLLBACK` as the probe. The home answers that without the lock. `PRAGMA incremental_vacuum` needs it, and changes nothing.
 - Sending the statement itself again as the probe. In a read-only transaction it gets `CONFLICT` at once while the first is still running.
+- Joining a silent try only within `retry_for`. Under load behind the shipped balancer, with one edge stalled and a `retry_for` of 0.3 s, one request then waited 75 s.
 
 **Cost.** A statement that takes over 5 s runs up to three times at once, if it is a read and no ping reaches its edge. A write's repeats only wait for its lock.
 A proxy's 4xx for a write is now `OUTCOME_UNKNOWN`. In Node, a statement within a transaction that goes by HTTP through a balancer still waits 65 s for a stalled edge,

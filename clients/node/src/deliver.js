@@ -114,13 +114,15 @@ async function waitToRepeat(budget, firstStep, deadline, signal) {
  */
 function patience(kind, cluster, edge, tries, slowTries, deadline) {
   const queue = Math.max(deadline - performance.now(), LEAST_QUEUE_MS);
-  if (!isRepeatable(kind)) return { silence: LONGEST_SILENCE_MS, queue, total: LONGEST_STEP_MS };
+  const { isOneNode } = edge;
+  if (!isRepeatable(kind))
+    return { silence: LONGEST_SILENCE_MS, queue, total: LONGEST_STEP_MS, isOneNode };
   const isHasty = tries === 0 && kind !== "last" && cluster.hasOtherThan(edge);
   return {
     silence: isHasty ? SILENT_MS : Math.min(FIRST_SILENCE_MS * 2 ** tries, LONGEST_SILENCE_MS),
     queue,
     total: LONGEST_TRY_MS,
     slow: FIRST_TRY_BY_BALANCER_MS * 3 ** slowTries,
-    isOneNode: edge.isOneNode,
+    isOneNode,
   };
 }

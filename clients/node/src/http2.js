@@ -98,7 +98,7 @@ export class Http2 {
           this.#watch.remove(waiting);
           return reject(error);
         }
-        this.#read(stream, end);
+        this.#read(stream, end, patience.isOneNode);
         if (bytes.length > SMALL_BODY_BYTES) this.#upload(stream, bytes, noteHeadway);
         else if (bytes.length > 0) stream.end(bytes);
       };
@@ -170,8 +170,9 @@ export class Http2 {
   /**
    * @param {ClientHttp2Stream} stream
    * @param {(reply: Reply) => void} end
+   * @param {boolean} [isOneNode] HAProxy also refuses a stream whose edge has died after taking it.
    */
-  #read(stream, end) {
+  #read(stream, end, isOneNode) {
     /** @type {Record<string, string>} */
     const headers = {};
     /** @type {Buffer[]} */
@@ -196,7 +197,8 @@ export class Http2 {
     // A session that has run out of stream ids gives a new stream none.
     stream.on("error", () => stream.id === undefined && this.close());
     stream.on("close", () => {
-      if (stream.id === undefined || stream.rstCode === constants.NGHTTP2_REFUSED_STREAM) {
+      const isRefused = isOneNode && stream.rstCode === constants.NGHTTP2_REFUSED_STREAM;
+      if (stream.id === undefined || isRefused) {
         end(notApplied(`${this.#url} takes no more requests`));
       } else if (status && (isWhole || stream.endAfterHeaders) && !stream.rstCode) {
         end({ status, headers, body: Buffer.concat(pieces) });

@@ -29,7 +29,7 @@
  * @property {number} total
  * @property {number} [queue] For its turn on a connection.
  * @property {number} [slow] Where no ping reaches the edge: when to report the try as `late`.
- * @property {boolean} [isOneNode] Whether the pings of HTTP/2 reach it.
+ * @property {boolean} [isOneNode] Whether the edge itself is at the other end of HTTP/2.
  */
 
 /**

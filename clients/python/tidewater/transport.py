@@ -20,6 +20,8 @@ from .verdict import UNKNOWN, Effect, Failure, Outcome, first_error, may_repeat,
 # The wait before a second try. It doubles with each try that stays silent.
 _FIRST_PATIENCE_SECONDS = 5
 _LEAST_PATIENCE_SECONDS = 1
+# So many silent tries are joined by another, however short `retry_for` is.
+_LEAST_JOINS = 2
 # Longer than the server works on any request.
 _LONGEST_TRY_SECONDS = 75
 # Longer than the server lets a request wait for the write lock.
@@ -88,32 +90,31 @@ class Transport:
 
     def _deliver(self, request: Request) -> Outcome:
         key = {"Idempotency-Key": request.key} if request.effect.commits else {}
-        deadline, waits = time.monotonic() + self.retry_for, pauses()
+        began, waits, silences = time.monotonic(), pauses(), 0
+        may_join = request.effect is not Effect.STEP and self.retry_for > 0
         patience = min(max(self.retry_for / 2, _LEAST_PATIENCE_SECONDS), _FIRST_PATIENCE_SECONDS)
         while True:
             request.open_tries += 1
             headway = max(patience, _FIRST_PATIENCE_SECONDS)
             asked = self._lines.ask(request.body, self._headers | key, headway)
+            due = time.monotonic() + patience
             outcome: Outcome | None
             if isinstance(asked, Failure):
                 outcome = asked
-            elif request.effect is Effect.STEP or time.monotonic() + patience >= deadline:
+            elif not may_join or (silences >= _LEAST_JOINS and due >= began + self.retry_for):
                 outcome = self._outwait(request)
-            elif (outcome := self._next(time.monotonic() + patience)) is None:
-                patience *= 2
+            elif (outcome := self._next(due)) is None:
+                patience, silences = 2 * patience, silences + 1
                 continue
             # Earlier tries may end during the pause before the next.
             due = time.monotonic() + next(waits)
             while outcome is not None:
                 request.open_tries -= not (isinstance(outcome, Failure) and outcome.code == UNKNOWN)
-                if not may_repeat(request.effect, outcome):
+                # A silent try is waited for in any case, and a repeat may end that wait sooner.
+                limit = max(self.retry_for, _LONGEST_TRY_SECONDS * bool(self._lines.waiting))
+                if not may_repeat(request.effect, outcome) or time.monotonic() >= began + limit:
                     return outcome
-                if time.monotonic() < deadline:
-                    outcome = self._next(due)
-                elif self._lines.waiting:
-                    outcome = self._outwait(request)
-                else:
-                    return outcome
+                outcome = self._next(due)
 
     def _next(self, until: float) -> Outcome | None:
         ended = self._lines.wait(until)

@@ -104,6 +104,13 @@ for (const [name, protocol, send, kinds] of /** @type {const} */ ([
 }
 
 describe("behind a balancer", { concurrency: 2 }, () => {
+  test("a stream that it refuses may have been applied", async (t) => {
+    const { url } = await serve(t, http2, ({ stream }) =>
+      stream.on("error", () => {}).close(http2.constants.NGHTTP2_REFUSED_STREAM),
+    );
+    assert.equal(await byFetch(url, "write", createFetch({ retryFor: 50 })), "OUTCOME_UNKNOWN");
+  });
+
   for (const protocol of [http, http2]) {
     test("a slow try is still answered after the next has been sent", async (t) => {
       /** @type {any} */
