@@ -19,6 +19,13 @@ const fn union(columns: &'static str) -> Rule {
     Rule::Added { columns, ending: "WHERE true ON CONFLICT DO NOTHING" }
 }
 
+const fn later_choice(columns: &'static str) -> Rule {
+    let ending = "WHERE true ON CONFLICT DO UPDATE
+        SET is_allowed = excluded.is_allowed, chosen_at = excluded.chosen_at
+        WHERE chosen_at < excluded.chosen_at";
+    Rule::Added { columns, ending }
+}
+
 pub const RULES: &[(&str, Rule)] = &[
     ("apps", Rule::Relearnt),
     ("audit", Rule::Merged),
@@ -62,15 +69,8 @@ pub const RULES: &[(&str, Rule)] = &[
     ("merges", Rule::Dropped),
     ("moves", Rule::Dropped),
     ("nodes", Rule::Relearnt),
-    (
-        "python_choices",
-        Rule::Added {
-            columns: "app, is_allowed, chosen_at",
-            ending: "WHERE true ON CONFLICT DO UPDATE
-                SET is_allowed = excluded.is_allowed, chosen_at = excluded.chosen_at
-                WHERE chosen_at < excluded.chosen_at",
-        },
-    ),
+    ("python_choices", later_choice("app, is_allowed, chosen_at")),
+    ("python_databases", later_choice("db, is_allowed, chosen_at")),
     // An app that the kept catalog has, and that has no row there, has refused the client.
     (
         "python_libsql",
@@ -79,6 +79,7 @@ pub const RULES: &[(&str, Rule)] = &[
             ending: "WHERE value->>0 NOT IN (SELECT id FROM apps) ON CONFLICT DO NOTHING",
         },
     ),
+    ("python_older", union("last_db")),
     ("regions", Rule::Relearnt),
     ("sync_files", union("file, db")),
     (

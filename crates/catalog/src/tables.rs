@@ -19,6 +19,7 @@ const STEPS: &[&str] = &[
     include_str!("format-7.sql"),
     include_str!("format-8.sql"),
     include_str!("format-9.sql"),
+    include_str!("format-10.sql"),
 ];
 const SINCE: &str = "-- Since cluster version ";
 

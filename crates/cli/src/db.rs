@@ -38,6 +38,13 @@ pub enum Command {
     /// No read gives its rows once this returns. Its bytes leave the bucket and the edges within
     /// `lake.erase_seconds`, a week by default, and `db show` says when they have. Its forks stay.
     Erase(crate::erase::Erase),
+    /// Allow or refuse Python's libsql at a database with no app. A new one refuses it
+    PythonLibsql {
+        #[arg(value_parser = name)]
+        db: String,
+        #[command(flatten)]
+        choice: crate::schema::PythonChoice,
+    },
     /// Check FTS3 and FTS4 indexes, and rebuild those that are damaged
     Reindex(crate::reindex::Reindex),
     /// Compare a database's rows at its home with the lake's, and mend the lake's
@@ -91,6 +98,7 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
         },
         Command::History(command) => return history::run(command, remote),
         Command::Watch(watch) => return watch.run(remote),
+        Command::PythonLibsql { db, choice } => return choice.run(remote, "databases", &db),
         Command::Reindex(reindex) => return reindex.run(remote),
         Command::Verify(verify) => return verify.run(remote),
         Command::Erase(erase) => return erase.run(remote),

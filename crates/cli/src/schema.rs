@@ -28,15 +28,31 @@ pub enum Command {
     PythonLibsql {
         #[arg(value_parser = name)]
         app: String,
-        /// Take its requests
-        #[arg(long, required_unless_present = "refuse", conflicts_with = "refuse")]
-        allow: bool,
-        /// Answer its requests with an error that names the package `tidewater`
-        #[arg(long)]
-        refuse: bool,
+        #[command(flatten)]
+        choice: PythonChoice,
     },
     /// List the apps
     List,
+}
+
+#[derive(clap::Args)]
+pub struct PythonChoice {
+    /// Take its requests
+    #[arg(long, required_unless_present = "refuse", conflicts_with = "refuse")]
+    allow: bool,
+    /// Answer its statements with an error that names the package `tidewater`. Its scripts still run
+    #[arg(long)]
+    refuse: bool,
+}
+
+impl PythonChoice {
+    /// `kind` is the part of the API's path that precedes the name.
+    pub fn run(self, remote: &Remote, kind: &str, name: &str) -> Result<()> {
+        let path = format!("/v1/{kind}/{name}/python-libsql");
+        let verb = if self.allow { "takes" } else { "refuses" };
+        let reply = remote.put(&path, json!({"allowed": self.allow}))?;
+        remote.show(&reply, |_| format!("{name} now {verb} Python's libsql."))
+    }
 }
 
 #[derive(clap::Args)]
@@ -77,12 +93,7 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
         Command::Rollout(rollout) => rollout.run(remote),
         Command::Mend(mend) => mend.run(remote),
         Command::Status { app } => remote.show(&remote.get(&format!("/v1/apps/{app}"))?, rollout),
-        Command::PythonLibsql { app, allow, .. } => {
-            let path = format!("/v1/apps/{app}/python-libsql");
-            let verb = if allow { "takes" } else { "refuses" };
-            let reply = remote.put(&path, json!({"allowed": allow}))?;
-            remote.show(&reply, |_| format!("{app} now {verb} Python's libsql."))
-        }
+        Command::PythonLibsql { app, choice } => choice.run(remote, "apps", &app),
         Command::List => remote.show(&remote.get("/v1/apps")?, |reply| {
             table::records(&[("App", "name"), ("Newest version", "newest")], &reply["apps"])
         }),

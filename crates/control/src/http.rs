@@ -43,6 +43,7 @@ impl Control {
             .route("/v1/databases/{db}", put(create).get(describe).delete(delete))
             .route("/v1/databases/{db}/mend", post(mend))
             .route("/v1/databases/{db}/move", post(move_database))
+            .route("/v1/databases/{db}/python-libsql", put(allow_python_libsql_at))
             .route("/v1/databases/{db}/erasures", get(erasures))
             .route("/v1/regions/{region}", get(progress))
             .route("/v1/regions/{region}/evacuate", post(evacuate))
@@ -206,6 +207,15 @@ async fn allow_python_libsql(
 ) -> Reply {
     control.allow_python_libsql(&app, allowed).await?;
     Ok(Json(json!({"app": app, "allowed": allowed})))
+}
+
+async fn allow_python_libsql_at(
+    State(control): State<Control>,
+    Segments(db): Name,
+    Body(Allowance { allowed }): Body<Allowance>,
+) -> Reply {
+    control.allow_python_libsql_at(&db, allowed).await?;
+    Ok(Json(json!({"db": db, "allowed": allowed})))
 }
 
 fn released(release: Release) -> Json<Value> {

@@ -7,6 +7,7 @@
 use crate::Ending;
 use crate::baton::{Batons, Stream};
 use crate::commands::Expansion;
+use crate::confined::{self, Shape, Watched};
 use crate::cursor::Cursor;
 use crate::in_vain::InVain;
 use crate::mark::{Mark, drivers_sql, has_drivers_fields, is_drivers_batch, may_need_mark};
@@ -21,7 +22,7 @@ use std::mem::take;
 use tidewater_model::sql::{
     Command, Condition, Output, Session, SqlError, SqlRequest, Statement, Step,
 };
-use tidewater_model::{Code, DbId, Error, Result, Timestamp};
+use tidewater_model::{Code, DbId, Error, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Endpoint {
@@ -59,6 +60,10 @@ pub struct Exchange {
     extends_transaction: bool,
     /// Whether it is a script that was not run, because its client is astray.
     is_stray_script: bool,
+    /// Set for a script of a client that is [confined](crate::confined).
+    watched: Option<Watched>,
+    /// Whether it is a `BEGIN` that was refused, in a way that the client may have hidden.
+    is_refused_begin: bool,
     /// Whether it is a cursor that starts outside any transaction.
     is_free_cursor: bool,
     /// That of the URL that the request came to.
@@ -176,6 +181,8 @@ impl Exchange {
             has_prelude: false,
             extends_transaction: false,
             is_stray_script: false,
+            watched: None,
+            is_refused_begin: false,
             is_free_cursor: false,
             mark: None,
             forgets: false,
@@ -197,11 +204,6 @@ impl Exchange {
             self.arrive_at(mark, &mut commands);
         }
         let (request, sent) = self.stream.standing.request(commands, self.close);
-        // This request is still refused. Its client takes it for part of a transaction, and so has left
-        // `BEGIN` out of a batch.
-        if self.mark.as_ref().is_some_and(Mark::is_over) {
-            self.stream.standing.leave();
-        }
         self.in_vain = self.close.then(|| InVain::of(&request)).flatten();
         self.is_free_cursor =
             self.endpoint == Endpoint::Cursor && request.session.transaction.is_none();
@@ -226,7 +228,7 @@ impl Exchange {
         if !self.resumed {
             if let Some(transaction) = mark.transaction {
                 self.stream.standing = Standing::forgotten(transaction);
-                mark.forgotten_at.get_or_insert_with(Timestamp::now);
+                mark.is_forgotten = true;
             }
             self.stream.standing.session.pragmas.clone_from(&mark.pragmas);
         }
@@ -268,7 +270,7 @@ impl Exchange {
             mark.transaction = self.stream.standing.open_transaction();
             mark.pragmas.clone_from(&self.stream.standing.session.pragmas);
             let known = self.mark.as_ref().filter(|it| it.transaction == mark.transaction);
-            mark.forgotten_at = known.and_then(|it| it.forgotten_at);
+            mark.is_forgotten = known.is_some_and(|it| it.is_forgotten);
             mark.is_new = mark.transaction.is_some() && self.is_free_cursor;
         }
         self.base_url = match mark == Mark::default() {
@@ -305,10 +307,64 @@ impl Exchange {
     pub fn refuse_stray_script(&mut self, request: &SqlRequest) -> Option<Results> {
         let has_lost_writes = self.mark.as_ref().is_some_and(|mark| mark.has_lost_writes);
         let is_outside = has_lost_writes && request.session.transaction.is_none();
-        let mut steps = vec![None; stray::script_length(request).filter(|_| is_outside)?];
-        steps.iter_mut().take(1).for_each(|it| *it = Some(Err(stray::rolled_back().into())));
+        let steps = stray::script_length(request).filter(|_| is_outside)?;
         self.is_stray_script = true;
-        Some(vec![Ok(Output::Batch(steps)), Ok(Output::Autocommit(false))])
+        let batch = confined::failed_at_once(steps, stray::rolled_back().into());
+        Some(vec![Ok(batch), Ok(Output::Autocommit(false))])
+    }
+
+    /// For a client that is [confined](crate::confined). Gives the results of a request that must not run,
+    /// or fails with `refusal` if the client shows that.
+    pub fn confine(&mut self, request: &mut SqlRequest, refusal: Error) -> Result<Option<Results>> {
+        let is_inside = self.stream.standing.names_transaction();
+        let (error, is_autocommit) = match self.shape(request) {
+            Shape::Other => return Err(refusal),
+            // If this was a script, the next ones must not commit outside the transaction that it meant.
+            Shape::Begin if !is_inside => {
+                self.watched = Some(Watched { steps: 1, has_failed: true });
+                self.is_refused_begin = true;
+                (refusal, false)
+            }
+            Shape::Ending(Ending::Commit) if !is_inside => (confined::nothing_to_commit(), true),
+            Shape::Ending(Ending::Commit) if self.is_astray() && !self.sent.is_withheld => {
+                self.stream.standing.lose();
+                (*request, self.sent) =
+                    self.stream.standing.request(take(&mut request.commands), self.close);
+                return Ok(None);
+            }
+            _ => {
+                self.watch_script(request);
+                return Ok(None);
+            }
+        };
+        let batch = confined::failed_at_once(1, error.into());
+        Ok(Some(vec![Ok(batch), Ok(Output::Autocommit(is_autocommit))]))
+    }
+
+    /// If the request is a script, has its failure reach the client's next `commit()`, and says so.
+    pub fn watch_script(&mut self, request: &SqlRequest) -> bool {
+        let Shape::Script { steps, has_begin } = self.shape(request) else { return false };
+        // Outside a transaction the client leaves its stream open only if it thinks that it has one.
+        let is_misled = !self.close && !has_begin && !self.stream.standing.names_transaction();
+        self.watched = Some(Watched { steps, has_failed: self.is_astray() || is_misled });
+        true
+    }
+
+    /// That of the client's own commands.
+    fn shape(&self, request: &SqlRequest) -> Shape {
+        let commands = if self.sent.is_withheld { &self.sent.withheld } else { &request.commands };
+        Shape::of(&commands[usize::from(self.has_prelude)..])
+    }
+
+    /// Comes before [`Exchange::steer_stray`]. No part of a failed script's transaction may commit.
+    pub fn show_failed_script(&mut self, results: &mut Results) {
+        if self.watched.as_mut().is_some_and(|it| it.take_in(results)) {
+            self.stream.standing.lose();
+        }
+    }
+
+    fn has_failed_script(&self) -> bool {
+        self.watched.is_some_and(|it| it.has_failed)
     }
 
     /// The close then undoes nothing that a file would have kept, so the client is told that it has no
@@ -328,12 +384,12 @@ impl Exchange {
         if self.is_stray_script {
             return;
         }
-        let is_astray = self.close
-            && !is_autocommit
-            && !self.ends_with_stream(results)
-            && stray::is_python(client);
+        let is_closed_on = self.close && !is_autocommit && !self.ends_with_stream(results);
+        let is_astray = self.has_failed_script()
+            || is_closed_on && (stray::is_python(client) || self.watched.is_some());
         let had_lost = self.mark.as_ref().is_some_and(|mark| mark.has_lost_writes);
-        let has_lost_writes = had_lost || self.extends_transaction;
+        let has_lost_writes =
+            had_lost || self.is_refused_begin || (self.close && self.extends_transaction);
         let mark = Mark { is_astray, has_lost_writes, ..Mark::default() };
         match (self.is_astray(), is_astray) {
             (_, true) => {
@@ -426,7 +482,7 @@ impl Exchange {
     /// it. A request with an `Idempotency-Key` is its transaction's last, and is sent again by status.
     pub fn refused(&mut self, error: Error, has_key: bool) -> Result<Results> {
         // It may be no part of the forgotten transaction, so it isn't told that one's outcome.
-        if self.mark.as_ref().is_some_and(|mark| mark.forgotten_at.is_some())
+        if self.mark.as_ref().is_some_and(|mark| mark.is_forgotten)
             && self.sent.is_withheld
             && !self.sent.is_ending
             && (!has_key || error.code == Code::Conflict)
@@ -442,8 +498,8 @@ impl Exchange {
             && !self.sent.outlines.is_empty()
             && !has_key
             && !matches!(error.code, Code::Unauthorized | Code::Forbidden);
-        let is_of_statement =
-            matches!(error.code, Code::SchemaLocked | Code::ReadOnly | Code::BufferFull);
+        let is_of_statement = self.watched.is_some()
+            || matches!(error.code, Code::SchemaLocked | Code::ReadOnly | Code::BufferFull);
         if !is_of_transaction && !is_of_statement {
             return Err(error);
         }
@@ -477,7 +533,9 @@ impl Exchange {
     /// send no `BEGIN` for its next one. But it hides every error of a script. So if the close undoes
     /// a script that succeeded, or earlier requests' writes, only its next write's failure can say so.
     fn ends_with_stream(&self, results: &[Result<Output, SqlError>]) -> bool {
-        self.close && !self.extends_transaction && !self.is_stray_script && has_failed_step(results)
+        let must_show =
+            self.extends_transaction || self.is_stray_script || self.has_failed_script();
+        self.close && !must_show && has_failed_step(results)
     }
 }
 

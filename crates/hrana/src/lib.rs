@@ -6,8 +6,10 @@
 //! [`SqlRequest`]: tidewater_model::sql::SqlRequest
 //! [`SqlReply`]: tidewater_model::sql::SqlReply
 
+mod alone;
 mod baton;
 mod commands;
+mod confined;
 mod cursor;
 mod ending;
 pub mod http;
@@ -22,7 +24,9 @@ mod stray;
 mod unreadable;
 mod write;
 
+pub use alone::may_write_alone;
 pub use baton::Batons;
+pub use confined::is_pythons_replica;
 pub use ending::Ending;
 pub use in_vain::{InVain, starts_with_any};
 pub use mark::Mark;

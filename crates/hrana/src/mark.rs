@@ -12,13 +12,15 @@ use crate::in_vain::{has, texts};
 use crate::read;
 use std::{fmt, str::FromStr};
 use tidewater_model::sql::{Command, Condition, Step, TransactionId};
-use tidewater_model::{Code, Error, Timestamp, limits};
+use tidewater_model::{Code, Error};
 use tidewater_schema::sql::Tokens;
 
 const ASTRAY: &str = "none";
 const LOST: &str = "lost";
 /// It leads a new transaction's id, which earlier releases still read as a number.
 const NEW: &str = "0";
+/// It follows a forgotten transaction's id. Earlier releases end the mark a minute after this time.
+const NEVER: i64 = i64::MAX;
 const OPENINGS: [&str; 2] = ["BEGIN", "SAVEPOINT"];
 /// Those that change what a statement does.
 const PRAGMAS: [&str; 5] = [
@@ -39,8 +41,9 @@ pub struct Mark {
     /// The last request was a cursor, and began that transaction.
     pub(crate) is_new: bool,
     pub(crate) pragmas: Vec<(String, i64)>,
-    /// When the client first came without its baton.
-    pub(crate) forgotten_at: Option<Timestamp>,
+    /// The client has come without its baton. No time ends that, as its program may pause for any
+    /// time and then go on with the transaction.
+    pub(crate) is_forgotten: bool,
     /// In place of all that: Python's client is [astray](crate::stray).
     pub(crate) is_astray: bool,
     /// It is astray, and what its earlier requests wrote in the transaction has been rolled back too.
@@ -50,11 +53,6 @@ pub struct Mark {
 impl Mark {
     pub const SEGMENT: &str = "in";
 
-    /// Whether the transaction can't have lasted until now. Its client may never send `ROLLBACK`.
-    pub(crate) fn is_over(&self) -> bool {
-        self.forgotten_at.is_some_and(|at| Timestamp::now().since(at) > limits::TRANSACTION_TIME)
-    }
-
     /// Whether a client that forgot the transaction begins another.
     pub(crate) fn is_left(&self, commands: &[Command]) -> bool {
         let begins = |sql: &str| {
@@ -62,7 +60,7 @@ impl Mark {
             words.next().is_some_and(|it| it.eq_ignore_ascii_case("BEGIN"))
                 && words.all(|it| it.bytes().all(|byte| byte.is_ascii_alphabetic()))
         };
-        self.forgotten_at.is_some() && drivers_sql(commands).is_some_and(begins)
+        self.is_forgotten && drivers_sql(commands).is_some_and(begins)
     }
 }
 
@@ -131,7 +129,7 @@ impl fmt::Display for Mark {
         }
         let new = if self.is_new { NEW } else { "" };
         self.transaction.iter().try_for_each(|id| write!(f, "{new}{:x}", id.0))?;
-        self.forgotten_at.iter().try_for_each(|at| write!(f, "-{}", at.0))?;
+        self.is_forgotten.then(|| write!(f, "-{NEVER}")).transpose()?;
         self.pragmas.iter().try_for_each(|(name, value)| write!(f, "~{name}={value}"))
     }
 }
@@ -154,13 +152,12 @@ impl FromStr for Mark {
             }
             let (id, time) = first.split_once('-').map_or((first, None), |it| (it.0, Some(it.1)));
             let transaction = Some(TransactionId(u128::from_str_radix(id, 16).ok()?));
-            let micros = time.map(str::parse::<u64>).transpose().ok()?;
-            let forgotten_at = micros.map(i64::try_from).transpose().ok()?.map(Timestamp);
+            let is_forgotten = time.map(str::parse::<u64>).transpose().ok()?.is_some();
             Some(Self {
                 transaction,
                 is_new: id.starts_with(NEW) && id != NEW,
                 pragmas,
-                forgotten_at,
+                is_forgotten,
                 ..Self::default()
             })
         };

@@ -69,6 +69,13 @@ impl Standing {
         }
     }
 
+    /// Has its transaction, if it has one, take no more statements.
+    pub fn lose(&mut self) {
+        if self.names_transaction() {
+            self.lost.get_or_insert_default();
+        }
+    }
+
     /// Lets the next statement start afresh, if the transaction is lost.
     pub fn leave(&mut self) {
         self.lost.iter_mut().for_each(|lost| lost.is_left = true);

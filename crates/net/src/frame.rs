@@ -59,6 +59,8 @@ pub enum Service {
     Names,
     /// The shipments of several groups, for one lake node.
     Shipments,
+    /// Has a node read again who takes Python's libsql. It waits for cluster version 5.
+    PythonSetting,
 }
 
 /// Large transfers get connections of their own, so that they never queue ahead of a commit.

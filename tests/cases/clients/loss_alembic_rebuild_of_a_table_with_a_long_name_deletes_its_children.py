@@ -7,6 +7,7 @@
 
 import sys
 
+from clients_kit import allow_pythons_libsql
 from connectors_kit import need
 from harness import CHECKOUT, cluster, finish
 
@@ -17,6 +18,7 @@ COPY = f"_alembic_tmp_{NAME}"[:50]
 
 with cluster("--lakes", 1) as c:
     c.create("acme")
+    allow_pythons_libsql(c, "acme")
     c.rows("acme", f"CREATE TABLE {NAME}(id INTEGER PRIMARY KEY, title TEXT)")
     c.rows("acme", f"CREATE TABLE items(template INTEGER REFERENCES {NAME}(id) ON DELETE CASCADE)")
     c.rows("acme", f"INSERT INTO {NAME} VALUES (1, 'Boiler'), (2, 'Pump')")

@@ -6,6 +6,7 @@ from contextlib import suppress
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+from clients_kit import allow_pythons_libsql
 from connectors_kit import need
 from harness import CHECKOUT, cluster, finish
 
@@ -32,6 +33,7 @@ class Proxy(BaseHTTPRequestHandler):
 
 with cluster("--lakes", 1) as c:
     c.create("acme")
+    allow_pythons_libsql(c, "acme")
     c.rows("acme", "CREATE TABLE t(a)")
     proxy = ThreadingHTTPServer(("127.0.0.1", 0), Proxy)
     # The client holds the GIL, so the proxy is a process.

@@ -8,6 +8,7 @@ With --control, there is no such script.
 import sys
 from typing import Any
 
+from clients_kit import allow_pythons_libsql
 from connectors_kit import need
 from harness import CHECKOUT, cluster, finish
 
@@ -32,6 +33,7 @@ def committed(db: Any) -> list[str] | None:
 assert committed(libsql.connect(":memory:")) == ["debit", "credit"]
 with cluster("--lakes", 1) as c:
     c.create("acme")
+    allow_pythons_libsql(c, "acme")
     c.rows("acme", "SELECT 1")
     kept = committed(libsql.connect(f"{c.url}/db/acme/"))
     finish(kept in (None, ["debit", "credit"]), f"commit() kept {kept}" if kept else "it was told")

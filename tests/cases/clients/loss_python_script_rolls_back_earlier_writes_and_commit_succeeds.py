@@ -12,6 +12,7 @@ import sys
 from contextlib import suppress
 from typing import Any
 
+from clients_kit import allow_pythons_libsql
 from connectors_kit import need
 from harness import CHECKOUT, cluster, finish
 
@@ -41,6 +42,7 @@ with cluster("--lakes", 1) as c:
     for name, by_cursor in (("acme", False), ("bolt", True)):
         assert committed(libsql.connect(":memory:"), by_cursor) == ["debit", "credit"]
         c.create(name)
+        allow_pythons_libsql(c, name)
         results.append(committed(libsql.connect(f"{c.url}/db/{name}/"), by_cursor))
     finish(
         all(it in (None, ["debit", "credit"]) for it in results),

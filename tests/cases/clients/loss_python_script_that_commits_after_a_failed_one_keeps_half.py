@@ -3,6 +3,7 @@
 import sys
 from typing import Any
 
+from clients_kit import allow_pythons_libsql
 from connectors_kit import need
 from harness import CHECKOUT, cluster, finish
 
@@ -21,6 +22,7 @@ def committed(db: Any) -> list[str]:
 assert committed(libsql.connect(":memory:")) == ["debit", "credit"]
 with cluster("--lakes", 1) as c:
     c.create("acme")
+    allow_pythons_libsql(c, "acme")
     c.rows("acme", "SELECT 1")
     kept = committed(libsql.connect(f"{c.url}/db/acme/"))
     finish(kept in ([], ["debit", "credit"]), f"the scripts kept {kept}")

@@ -10,6 +10,7 @@ import sys
 from contextlib import suppress
 from typing import Any
 
+from clients_kit import allow_pythons_libsql
 from connectors_kit import need
 from harness import CHECKOUT, cluster, finish
 
@@ -32,6 +33,7 @@ def run(db: Any) -> list[int]:
 want: list[int] = run(libsql.connect(":memory:"))
 with cluster("--lakes", 1) as c:
     c.create("acme")
+    allow_pythons_libsql(c, "acme")
     c.rows("acme", "SELECT 1")
     got: list[int] = run(libsql.connect(f"{c.url}/db/acme/"))
     finish(got == want, f"SQLite committed {want}, and Tidewater {got}")

@@ -38,6 +38,7 @@ with tempfile.TemporaryDirectory() as scratch:
     os.environ["TIDEWATER_SPEAKS"] = "3-3"
     with cluster(folder=folder) as c:
         make(c, "older")
+        c.create("plain-older")
     del os.environ["TIDEWATER_SPEAKS"]
     with cluster(folder=folder) as c:
         assert write(c, "older") == "ok"
@@ -45,13 +46,19 @@ with tempfile.TemporaryDirectory() as scratch:
         assert "finalize first" in early, early
         c.manage("POST", "cluster/finalize", {})
         make(c, "newer")
+        c.create("plain-newer")
+        for db in ("plain-older", "plain-newer"):
+            c.rows(db, "CREATE TABLE t(a)")
+        assert write(c, "plain-older") == "ok" and "--allow" in write(c, "plain-newer")
+        c.cli("db", "python-libsql", "plain-older", "--refuse").check_returncode()
+        assert until(lambda: "--allow" in write(c, "plain-older"), 30)
         said = write(c, "newer")
         assert "package `tidewater`" in said and c.rows("newer", "SELECT * FROM t") == [], said
         assert until(lambda: write(c, "older") == "ok" and users(c) == ["older"], 30)
 
         c.cli("schema", "python-libsql", "newer", "--allow").check_returncode()
-        assert write(c, "newer") == "ok"
+        assert until(lambda: write(c, "newer") == "ok", 30)
         c.cli("schema", "python-libsql", "older", "--refuse").check_returncode()
         assert until(lambda: "package `tidewater`" in write(c, "older"), 30)
         assert "NOT_FOUND" in c.cli("schema", "python-libsql", "none", "--allow").stderr
-        finish(users(c) == ["newer"], f"status names {users(c)}")
+        finish(until(lambda: users(c) == ["newer"], 30), f"status names {users(c)}")

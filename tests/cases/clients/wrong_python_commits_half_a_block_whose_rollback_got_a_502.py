@@ -13,6 +13,7 @@ from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
+from clients_kit import allow_pythons_libsql
 from connectors_kit import need
 from harness import cluster, finish
 
@@ -45,6 +46,7 @@ class Proxy(BaseHTTPRequestHandler):
 
 with cluster("--lakes", 1) as c:
     c.create("bank")
+    allow_pythons_libsql(c, "bank")
     c.rows("bank", "CREATE TABLE accounts AS SELECT 1 AS id, 50 AS balance UNION SELECT 2, 50")
     c.rows("bank", "CREATE TABLE visits(n)")
     proxy = ThreadingHTTPServer(("127.0.0.1", 0), Proxy)

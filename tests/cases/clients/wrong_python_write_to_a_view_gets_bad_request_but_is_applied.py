@@ -6,6 +6,7 @@ Promise: E1; apps.md: "If it has changed rows, its error says so". Cause: hrana/
 
 import sys
 
+from clients_kit import allow_pythons_libsql
 from connectors_kit import need
 from harness import CHECKOUT, cluster, finish
 
@@ -15,6 +16,7 @@ TEXT: str = "61" if "--control" in sys.argv else "ff"
 
 with cluster("--lakes", 1) as c:
     c.create("acme")
+    allow_pythons_libsql(c, "acme")
     c.rows("acme", "CREATE TABLE t(a)")
     c.rows("acme", "CREATE VIEW v AS SELECT a FROM t")
     c.rows(

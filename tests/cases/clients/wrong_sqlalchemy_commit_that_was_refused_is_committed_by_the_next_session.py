@@ -11,6 +11,7 @@ import sys
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+from clients_kit import allow_pythons_libsql
 from connectors_kit import need
 from harness import CHECKOUT, cluster, finish
 
@@ -53,6 +54,7 @@ def order(name: str) -> str:
 
 with cluster("--lakes", 1) as c:
     c.create("shop")
+    allow_pythons_libsql(c, "shop")
     c.rows("shop", "CREATE TABLE orders(name)")
     proxy = ThreadingHTTPServer(("127.0.0.1", 0), Proxy)
     multiprocessing.get_context("fork").Process(target=proxy.serve_forever, daemon=True).start()

@@ -27,6 +27,7 @@ with cluster("--lakes", 1) as c:
 
     c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, visits)")
     c.create("acme", "field")
+    c.manage("PUT", "apps/field/python-libsql", {"allowed": True})
     c.rows("acme", "INSERT INTO jobs VALUES (1, 0)")
     proxy = SharingProxy(c)
     for number, client in enumerate([LIBSQL_JS, LIBSQL_PYTHON]):

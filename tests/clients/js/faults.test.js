@@ -47,7 +47,7 @@ async function throughProxy(t, added = () => ({})) {
       headers: { ...asked.headers, ...added(asked.headers.host ?? "") },
     };
     if (options.headers["sec-fetch-mode"] === "") delete options.headers["sec-fetch-mode"];
-    // The URL says when the driver forgot its transaction.
+    // In 0.5.0, the URL said when the driver forgot its transaction.
     const path = clock.isMinuteLater ? asked.url.replace(/(?<=\/in\/\w+-)\d+/, "1") : asked.url;
     const passed = request(new URL(path.slice(prefix.length), db.url), options, (reply) => {
       if (fault === AFTER_FIRST_LINE) {
@@ -175,7 +175,7 @@ test("statements that were sent together fail together", async (t) => {
   assert.deepEqual(await entries(), []);
 });
 
-test("a batch is whole once a transaction that nobody ended has run out", async (t) => {
+test("no time ends a forgotten transaction, and a batch is whole after its ROLLBACK", async (t) => {
   const { connection, faults, clock, entries } = await throughProxy(t);
   await connection.exec("BEGIN");
   faults.push(FAULTS[2]);
@@ -184,6 +184,8 @@ test("a batch is whole once a transaction that nobody ended has run out", async 
   await assert.rejects(failing(), { code: "CONFLICT" });
   clock.isMinuteLater = true;
   await assert.rejects(failing(), { code: "CONFLICT" });
+  await assert.rejects(connection.run(INSERT, ["the rest"]), { code: "CONFLICT" });
+  await connection.exec("ROLLBACK");
   await assert.rejects(failing(), { code: "SQL_INPUT_ERROR" });
   await connection.run(INSERT, ["next"]);
   assert.deepEqual(await entries(), ["next"]);

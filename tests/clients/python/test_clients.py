@@ -51,6 +51,7 @@ def db() -> Database:
     name = f"db-{uuid.uuid4()}"
     region = manage("GET", "/v1/cluster")["regions"][0]["name"]
     manage("PUT", f"/v1/databases/{name}", {"region": region})
+    manage("PUT", f"/v1/databases/{name}/python-libsql", {"allowed": True})
     return Database(f"{URL}/db/{name}/", manage("POST", "/v1/tokens", {"db": name})["token"])
 
 

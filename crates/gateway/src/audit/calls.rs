@@ -50,6 +50,7 @@ impl Audited {
                 ("query", &[("app", app), ("route", it)])
             }
             ("PUT", ["v1", "apps", app, it @ "python-libsql"]) => (*it, &[("app", app)]),
+            ("PUT", ["v1", "databases", db, it @ "python-libsql"]) => (*it, &[("db", db)]),
             ("POST", ["v1", "apps", app, "rollout"]) => ("rollout", &[("app", app)]),
             ("POST", ["v1", "apps", app, route @ "dry-run"]) => {
                 ("read", &[("app", app), ("route", route)])

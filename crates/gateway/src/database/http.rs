@@ -7,7 +7,7 @@
 use super::root::{self, Root};
 use super::statements::Statements;
 use super::target::{Resource, SyncPath, Target, no_such_path};
-use super::{Answer, Databases, Reply, Rights, forward};
+use super::{Answer, Databases, Reply, Rights, forward, once};
 use crate::admission::{Admitted, Fate, Held};
 use crate::body::RequestBody;
 use crate::encoding::HEAVY_BYTES;
@@ -18,10 +18,12 @@ use tidewater_auth::Grant;
 use tidewater_catalog::{Forward, Tried};
 use tidewater_direct::Mode;
 use tidewater_hrana::http::{Endpoint, Exchange, is_in_transaction, parse, unread};
-use tidewater_hrana::{Probe, TextGuard, is_python, refuse_stray};
+use tidewater_hrana::{
+    Probe, TextGuard, is_python, is_pythons_replica, may_write_alone, refuse_stray,
+};
 use tidewater_model::home::is_overloaded;
 use tidewater_model::memory::Claim;
-use tidewater_model::sql::{Output, SqlError, SqlRequest};
+use tidewater_model::sql::{Access, Output, SqlError, SqlRequest};
 use tidewater_model::{Code, Error, Result};
 use tidewater_sync::{libsql, turso};
 
@@ -101,8 +103,22 @@ impl Databases {
             }
         };
         call.check(headers, &mut read)?;
+        if headers.origin.is_some() && call.needs_key(&read) {
+            return Ok(Reply::redirect(once::location()));
+        }
         if needs_python_gate(headers) && call.target.moment.is_none() {
-            Box::pin(self.python.admit(&call.target.name)).await?;
+            let Read { request, exchange, .. } = &mut read;
+            let refused = match Box::pin(self.python.refusal(&call.target.name)).await {
+                Ok(None) => None,
+                Ok(Some(refusal)) => exchange.confine(request, refusal)?,
+                // The client would hide this error, or be left in its transaction by it.
+                Err(_) if exchange.watch_script(request) => None,
+                Err(_) if request.session.transaction.is_some() => None,
+                Err(error) => return Err(error),
+            };
+            if let Some(results) = refused {
+                return Ok(call.reply_unrun(self, path, headers, read.exchange, results));
+            }
         }
         match call.prepare(self, path, headers, read) {
             Next::Ask(prepared, request) => prepared.ask(self, request, None).await,
@@ -112,7 +128,7 @@ impl Databases {
 }
 
 pub(super) fn needs_python_gate(headers: &Headers<'_>) -> bool {
-    headers.client.is_some_and(is_python)
+    headers.client.is_some_and(|client| is_python(client) || is_pythons_replica(client))
 }
 
 impl Whole<'_> {
@@ -240,6 +256,14 @@ impl Call {
         Ok(())
     }
 
+    /// Whether it could be applied twice, if it were sent twice.
+    fn needs_key(&self, read: &Read) -> bool {
+        !self.has_key
+            && self.mode.is_none()
+            && self.rights.access != Access::ReadOnly
+            && may_write_alone(&read.request)
+    }
+
     /// Deals with the ways of particular clients, and with a request that needs no database.
     pub fn prepare(
         self,
@@ -254,8 +278,7 @@ impl Call {
         let can_steer = || !is_python || sure_root().is_some();
         let stray = stray.or_else(|| exchange.refuse_stray_cursor(&request, can_steer));
         if let Some(results) = stray.or_else(|| exchange.refuse_stray_script(&request)) {
-            headers.client.inspect(|client| exchange.steer_stray(client, &results, sure_root));
-            return Next::Reply(self.reply(databases, exchange, results));
+            return Next::Reply(self.reply_unrun(databases, path, headers, exchange, results));
         }
         if self.is_version_3 {
             exchange.note_drivers_batch(&request);
@@ -274,13 +297,28 @@ impl Call {
 
         let guard = headers.client.and_then(|client| TextGuard::of(client, &request));
         let probe = is_python.then(|| Probe::add(&mut request)).flatten();
-        let head = (is_python || exchange.may_be_steered()).then(|| KeptHead::new(path, headers));
+        let may_be_steered = needs_python_gate(headers) || exchange.may_be_steered();
+        let head = may_be_steered.then(|| KeptHead::new(path, headers));
         let prepared =
             Prepared { call: self, admitted, exchange, guard, probe, head, _memory: memory };
         match prepared.exchange.needs_no_database() {
             true => Next::Reply(prepared.reply(databases, Vec::new())),
             false => Next::Ask(prepared, request),
         }
+    }
+
+    /// For a request whose commands are refused in their results.
+    fn reply_unrun(
+        &self,
+        databases: &Databases,
+        path: &str,
+        headers: &Headers<'_>,
+        mut exchange: Exchange,
+        results: Results,
+    ) -> Reply {
+        let root = || self.sure_root(databases, path, headers);
+        headers.client.inspect(|client| exchange.steer_stray(client, &results, root));
+        self.reply(databases, exchange, results)
     }
 
     fn sure_root(
@@ -401,6 +439,7 @@ impl Prepared {
             let headers = head.headers();
             let root = || self.call.sure_root(databases, &head.path, &headers);
             self.exchange.steer(root);
+            self.exchange.show_failed_script(&mut results);
             headers.client.inspect(|client| self.exchange.steer_stray(client, &results, root));
         }
         if let Some(guard) = self.guard {

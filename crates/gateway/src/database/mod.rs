@@ -5,9 +5,11 @@ mod at_once;
 mod changes;
 mod home;
 mod http;
+mod once;
 mod past;
 mod phones;
 mod python;
+mod python_setting;
 mod reply;
 mod rollback;
 mod root;
@@ -145,7 +147,7 @@ impl Databases {
             past: past::Past::new(router.clone()),
             live: Live::start(router.clone())?,
             phones: Phones::start(router.clone(), &secret)?,
-            python: python::PythonGate::new(router.clone()),
+            python: python::PythonGate::start(router.clone())?,
             streams: Streams::start(authority.clone()),
             home_seconds: seconds("home"),
             past_seconds: seconds("past"),
@@ -166,6 +168,8 @@ impl Databases {
         let (head, body) = request.into_parts();
         let (path, headers) = (head.uri.path(), Headers::from(&head.headers));
         if head.method == Method::POST && !is_of_sync(path) {
+            let idempotency_key = headers.idempotency_key.or(once::key_in(head.uri.query()));
+            let headers = Headers { idempotency_key, ..headers };
             return self.post(path, &headers, Posted::Arriving(body)).await.map(Response::from);
         }
         let ((target, resource), forward) = (Target::parse(path, &headers)?, forward(&headers)?);

@@ -1,72 +1,83 @@
-//! Refuses Python's `libsql` at an app that doesn't allow it, and notes its use at one that does.
+//! Says whether a database refuses Python's `libsql`, and notes that client's use of the apps that take it.
 //!
-//! The catalog has each app's setting. A region must serve without the catalog, so a node goes by what it
-//! last heard, and takes the client if it has heard nothing.
+//! The answer needs nothing outside the home's region. The home says which database has the name and
+//! what its app is, and each node keeps its own [copy of the setting](super::python_setting).
 
+use super::python_setting::Setting;
 use quick_cache::sync::Cache;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_catalog::{Router, Sql, Timeouts};
-use tidewater_model::{AppId, Code, Result};
+use tidewater_model::home::TokenTerms;
+use tidewater_model::{AppId, Code, DbId, Error, Result};
 
-const CACHED_DATABASES: usize = 65_536;
-/// After so long, the next request has the catalog asked again, and doesn't wait for that.
-const FRESH_TIME: Duration = Duration::from_secs(5);
+const CACHED: usize = 65_536;
+/// After so long the home is asked again, as another database may have taken the name.
+const FRESH_TIME: Duration = Duration::from_secs(1);
+/// How often a node tries to note that the client still uses an app.
+const NOTE_TIME: Duration = Duration::from_secs(60);
 
-#[derive(Clone)]
 pub struct PythonGate {
     router: Router,
-    /// When the catalog was last asked about each database, and whether its app then refused the client.
-    known: Arc<Cache<String, (Instant, bool)>>,
+    setting: Arc<Setting>,
+    databases: Cache<String, (Instant, DbId, Option<AppId>)>,
+    noted_at: Cache<AppId, Instant>,
 }
 
 impl PythonGate {
-    pub fn new(router: Router) -> Self {
-        Self { router, known: Arc::new(Cache::new(CACHED_DATABASES)) }
+    pub fn start(router: Router) -> io::Result<Self> {
+        let setting = Setting::start(router.clone())?;
+        Ok(Self { router, setting, databases: Cache::new(CACHED), noted_at: Cache::new(CACHED) })
     }
 
-    pub async fn admit(&self, database: &str) -> Result<()> {
-        let is_refused = match self.known.get(database) {
-            Some((asked_at, false)) if asked_at.elapsed() < FRESH_TIME => false,
-            Some((_, false)) => {
-                let (gate, database) = (self.clone(), database.to_owned());
-                self.known.insert(database.clone(), (Instant::now(), false));
-                tokio::spawn(async move { gate.learn(&database, false).await });
-                false
-            }
-            known => self.learn(database, known.is_some()).await,
-        };
-        if !is_refused {
-            return Ok(());
+    /// The error for the client's requests, unless the database takes them.
+    pub async fn refusal(&self, name: &str) -> Result<Option<Error>> {
+        let (db, app) = self.identify(name).await?;
+        if self.setting.allows(db, app).await? {
+            app.inspect(|app| self.note_use(*app));
+            return Ok(None);
         }
-        Err(Code::BadRequest.error(
+        let switch = match app {
+            Some(_) => "schema python-libsql APP".into(),
+            None => format!("db python-libsql {name}"),
+        };
+        Ok(Some(Code::BadRequest.error(format!(
             "this was not run, because Python's libsql hides errors and can commit half of a \
              transaction: use the Python package `tidewater`. An operator can allow libsql with \
-             `tidewater schema python-libsql APP --allow`",
-        ))
+             `tidewater {switch} --allow`"
+        ))))
     }
 
-    async fn learn(&self, database: &str, was_refused: bool) -> bool {
-        let is_refused = self.is_refused(database).await.unwrap_or(was_refused);
-        self.known.insert(database.into(), (Instant::now(), is_refused));
-        is_refused
-    }
-
-    /// This fails until the catalog has the table, which comes with cluster version 4.
-    async fn is_refused(&self, database: &str) -> Result<bool> {
-        let catalog = self.router.catalog().within(Timeouts::STATUS);
-        let select = Sql::new(
-            "SELECT databases.app, allowed.app NOTNULL, coalesce(used_at, 0) > unixepoch() - 3600
-             FROM databases LEFT JOIN python_libsql AS allowed USING (app)
-             WHERE name = ? AND databases.app NOTNULL AND state != 'deleted'",
-        );
-        let found =
-            catalog.read(select.bind(database), |row| (row.get::<AppId>(), row.flag(), row.flag()));
-        let Some((id, is_allowed, is_noted)) = found.await?.pop() else { return Ok(false) };
-        if is_allowed && !is_noted {
-            let note = Sql::new("UPDATE python_libsql SET used_at = unixepoch() WHERE app = ?");
-            _ = catalog.write([note.bind(id)]).await;
+    async fn identify(&self, name: &str) -> Result<(DbId, Option<AppId>)> {
+        let known = self.databases.get(name);
+        if let Some((_, db, app)) = known.filter(|(at, ..)| at.elapsed() < FRESH_TIME) {
+            return Ok((db, app));
         }
-        Ok(!is_allowed)
+        let (db, app) = match (self.router.token_terms_at_home(name).await, known) {
+            (Ok(TokenTerms { db, app, .. }), _) => (db, app),
+            (Err(error), Some((_, db, app))) if error.code != Code::NotFound => (db, app),
+            (Err(error), _) if error.code == Code::NotFound => return Err(error),
+            (Err(error), _) => return Err(Code::Unavailable.error(error.message)),
+        };
+        self.databases.insert(name.into(), (Instant::now(), db, app));
+        Ok((db, app))
+    }
+
+    fn note_use(&self, app: AppId) {
+        if self.noted_at.get(&app).is_some_and(|at| at.elapsed() < NOTE_TIME)
+            || !self.setting.is_for_apps()
+        {
+            return;
+        }
+        self.noted_at.insert(app, Instant::now());
+        let router = self.router.clone();
+        let note = Sql::new(
+            "UPDATE python_libsql SET used_at = unixepoch()
+             WHERE app = ? AND coalesce(used_at, 0) < unixepoch() - 3600",
+        );
+        tokio::spawn(async move {
+            _ = router.catalog().within(Timeouts::STATUS).write([note.bind(app)]).await;
+        });
     }
 }

@@ -27,11 +27,11 @@ fn execute(stmt: Json) -> Json {
 }
 
 #[test]
-fn a_forgotten_transaction_ends_with_a_refusal_once_it_cannot_have_lasted() {
+fn no_time_ends_a_forgotten_transaction() {
     let requests = json!([execute(json!({"sql": "x"})), {"type": "get_autocommit"}]);
     let (body, batons) = (json!({"requests": requests}).to_string(), Batons::new([7; 32]));
     let ago = |seconds: i64| format!("1f-{}", Timestamp::now().0 - seconds * 1_000_000);
-    for (mark, is_over) in [("1f".into(), false), (ago(1), false), (ago(61), true)] {
+    for mark in ["1f".into(), ago(1), ago(61), ago(-61)] {
         let parsed =
             parse(Endpoint::Pipeline, body.as_bytes(), mark.parse().ok(), &batons, String::new);
         let (request, mut exchange) = parsed.unwrap();
@@ -41,8 +41,8 @@ fn a_forgotten_transaction_ends_with_a_refusal_once_it_cannot_have_lasted() {
         let reply: Json =
             text(exchange.reply(results, &batons, String::new).unwrap()).parse().unwrap();
         assert_eq!(reply["results"][0]["error"]["code"], "CONFLICT");
-        assert_eq!(reply["results"][1]["response"]["is_autocommit"], is_over);
-        assert_eq!(reply["base_url"] == "root/", is_over);
+        assert_eq!(reply["results"][1]["response"]["is_autocommit"], false);
+        assert_eq!(reply["base_url"], format!("root/in/1f-{}/", i64::MAX));
     }
 }
 
