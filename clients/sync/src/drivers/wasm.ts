@@ -6,7 +6,8 @@ interface Statement {
   parameterCount: number;
   bind(index: number, value: Value): unknown;
   step(): boolean;
-  get(target: never[]): unknown;
+  get(index: number): unknown;
+  getBlob(index: number): Uint8Array | null;
   getColumnNames(): string[];
   finalize(): unknown;
 }
@@ -18,11 +19,22 @@ interface Database {
 }
 
 interface Sqlite3 {
-  capi: { sqlite3_bind_double(statement: number, index: number, value: number): number };
+  capi: {
+    sqlite3_bind_double(statement: number, index: number, value: number): number;
+    sqlite3_column_type(statement: number, index: number): number;
+  };
 }
+
+const SQLITE_TEXT = 3;
 
 /** The driver for a database of `@sqlite.org/sqlite-wasm`, such as an `oo1.OpfsDb`. */
 export function wasm(sqlite3: Sqlite3, db: Database): Driver {
+  // The library's own decoder would drop a byte order mark at the start of a text.
+  const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+  const read = (statement: Statement, n: number) =>
+    sqlite3.capi.sqlite3_column_type(statement.pointer!, n) === SQLITE_TEXT
+      ? decoder.decode(statement.getBlob(n) ?? undefined)
+      : narrow(statement.get(n) as Value);
   return {
     exec: async (sql) => db.exec(sql),
     async all(sql, params) {
@@ -37,7 +49,8 @@ export function wasm(sqlite3: Sqlite3, db: Database): Driver {
           else sqlite3.capi.sqlite3_bind_double(statement.pointer!, n + 1, value);
         });
         const rows = [];
-        while (statement.step()) rows.push((statement.get([]) as Value[]).map(narrow));
+        while (statement.step())
+          rows.push(Array.from({ length: statement.columnCount }, (_, n) => read(statement, n)));
         return { columns: statement.columnCount ? statement.getColumnNames() : [], rows };
       } finally {
         statement.finalize();

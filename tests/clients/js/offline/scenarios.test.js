@@ -393,6 +393,17 @@ const STATEMENTS = {
     steps: ["DELETE FROM t"],
     rows: [],
   },
+  "a text is read with its byte order mark": {
+    seed: "INSERT INTO t VALUES (char(65279, 107), '', 2)",
+    steps: [
+      async (phone) => {
+        const [{ id, a }] = await phone.execute("SELECT id, a FROM t");
+        await phone.execute("UPDATE t SET b = ? WHERE id = ?", [a, id]);
+      },
+    ],
+    query: "SELECT length(id), b FROM t",
+    rows: [[2, ""]],
+  },
   "odd names, generated columns, views and the home's triggers": {
     schema: `CREATE TABLE "a ""?1"" 'b'"("the key" TEXT, "__proto__" INT, twice AS ("__proto__" * 2),
         PRIMARY KEY("the key", "__proto__")) WITHOUT ROWID;
