@@ -39,6 +39,14 @@ struct Transaction {
     ops: Vec<Operation>,
 }
 
+/// How far a push has got. It may take several requests to the home.
+#[derive(Default)]
+struct Progress {
+    /// How many of its first transactions are known to be applied.
+    applied: usize,
+    has_committed: bool,
+}
+
 /// How a request to the home ended.
 enum Ran {
     Whole,
@@ -62,51 +70,76 @@ impl Phones {
                  `tidewater cluster finalize`. The file keeps its writes until then",
             ));
         }
+        let mut progress = Progress::default();
+        let rejected = match self.decide(caller, all, &mut progress).await {
+            // The client sends the rest again, and hears of the error then.
+            Err(_) if progress.applied > 0 => None,
+            Err(error) if progress.has_committed => {
+                let message = format!("the push stopped part of the way, so push again: {error}");
+                return Err(Code::OutcomeUnknown.error(message));
+            }
+            outcome => outcome?,
+        };
+        Ok(json!({"applied": progress.applied, "rejected": rejected}).to_string())
+    }
+
+    /// Goes on up to the first transaction that is rejected, and gives the reason.
+    async fn decide(
+        &self,
+        caller: &Caller,
+        all: &[Transaction],
+        progress: &mut Progress,
+    ) -> Result<Option<Rejection>> {
+        let Progress { applied, has_committed } = progress;
         let writers = Vec::from_iter(all.iter().map(|it| it.writer.clone()));
         let lowest = all.iter().map(|it| it.seq).min();
         let read_marks = async || Marks::read(caller, &writers, lowest).await;
-        let (mut marks, mut applied, mut at_once, mut tries) =
-            (read_marks().await?, 0, all.len(), 0);
-        while let Some(next) = all.get(applied) {
+        let (mut marks, mut at_once, mut tries) = (read_marks().await?, all.len(), 0);
+        while let Some(next) = all.get(*applied) {
             match marks.outcome(&next.writer, next.seq) {
-                Some(Ok(())) => applied += 1,
-                Some(Err(why)) => {
-                    return Ok(json!({"applied": applied, "rejected": why}).to_string());
-                }
+                Some(Ok(())) => *applied += 1,
+                Some(Err(why)) => return Ok(Some(why)),
                 None if tries == TRIES => {
                     return Err(Code::Unavailable.error(
                         "other requests keep changing this writer's mark or its tables: push again",
                     ));
                 }
                 None => {
-                    let rest = &all[applied..all.len().min(applied + at_once)];
+                    let rest = &all[*applied..all.len().min(*applied + at_once)];
                     let mut moved = marks.clone();
-                    let (place, why) = match self.run(caller, rest, &mut moved).await? {
-                        Ran::Whole => {
-                            marks = moved;
-                            continue;
-                        }
-                        Ran::Overtaken => {
-                            (marks, tries) = (read_marks().await?, tries + 1);
-                            continue;
-                        }
-                        Ran::Refused(_) if rest.len() > 1 => {
-                            at_once = rest.len() / 2;
-                            continue;
-                        }
-                        Ran::Refused(why) => (0, why),
-                        Ran::Failed(place, why) => (place, why),
-                    };
-                    reject(caller, &rest[place], &why, read_marks().await?).await?;
+                    let (place, why) =
+                        match self.run(caller, rest, &mut moved, has_committed).await? {
+                            Ran::Whole => {
+                                marks = moved;
+                                continue;
+                            }
+                            Ran::Overtaken => {
+                                (marks, tries) = (read_marks().await?, tries + 1);
+                                continue;
+                            }
+                            Ran::Refused(_) if rest.len() > 1 => {
+                                at_once = rest.len() / 2;
+                                continue;
+                            }
+                            Ran::Refused(why) => (0, why),
+                            Ran::Failed(place, why) => (place, why),
+                        };
+                    reject(caller, &rest[place], &why, read_marks().await?, has_committed).await?;
                     (marks, tries) = (read_marks().await?, tries + 1);
                 }
             }
         }
-        Ok(json!({"applied": applied, "rejected": null}).to_string())
+        Ok(None)
     }
 
     /// Runs the first transaction, and those after it that are undecided and of the same version.
-    async fn run(&self, caller: &Caller, all: &[Transaction], marks: &mut Marks) -> Result<Ran> {
+    async fn run(
+        &self,
+        caller: &Caller,
+        all: &[Transaction],
+        marks: &mut Marks,
+        has_committed: &mut bool,
+    ) -> Result<Ran> {
         let mut speller = self.speller(caller, all[0].version).await?;
         let ops = all.iter().take_while(|it| it.version == all[0].version).flat_map(|it| &it.ops);
         speller.with_hidden_children =
@@ -148,7 +181,7 @@ impl Phones {
             }
             batch.add(bare("COMMIT"), Role::Write(place, None));
         }
-        batch.run(caller, speller.spoken.map(|it| it.version)).await
+        batch.run(caller, speller.spoken.map(|it| it.version), has_committed).await
     }
 
     async fn speller(&self, caller: &Caller, version: Version) -> Result<Speller> {
@@ -177,6 +210,7 @@ async fn reject(
     it: &Transaction,
     why: &Rejection,
     mut marks: Marks,
+    has_committed: &mut bool,
 ) -> Result<()> {
     if marks.outcome(&it.writer, it.seq).is_some() {
         return Ok(());
@@ -184,7 +218,7 @@ async fn reject(
     let mut batch = Batch::default();
     batch.begin(marks.record(&it.writer, it.seq, Some(why)));
     batch.add(bare("COMMIT"), Role::Frame);
-    match batch.run(caller, None).await? {
+    match batch.run(caller, None, has_committed).await? {
         Ran::Refused(why) => Err(Code::TooLarge.error(why.message)),
         _ => Ok(()),
     }
@@ -268,7 +302,13 @@ impl Batch {
         }
     }
 
-    async fn run(mut self, caller: &Caller, version: Option<Version>) -> Result<Ran> {
+    async fn run(
+        mut self,
+        caller: &Caller,
+        version: Option<Version>,
+        has_committed: &mut bool,
+    ) -> Result<Ran> {
+        let first_commit = self.steps.iter().position(|it| it.statement.sql == "COMMIT");
         let commands = vec![Command::Batch(std::mem::take(&mut self.steps))];
         // Closing rolls back the transaction that a failure has left open.
         let request = SqlRequest {
@@ -288,6 +328,7 @@ impl Batch {
             Err(error) if error.code == Code::VersionRetired => return Ok(Ran::Overtaken),
             Err(error) => return Err(error),
         };
+        *has_committed |= first_commit.is_some_and(|at| matches!(results[at], Some(Ok(_))));
         let failures =
             results.into_iter().zip(self.roles).filter(|it| !matches!(it.1, Role::Probe));
         match failures.filter_map(|(result, role)| Some((result?.err()?, role))).next() {
