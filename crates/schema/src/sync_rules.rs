@@ -194,7 +194,8 @@ mod tests {
     fn way_after(second: &str) -> Result<Vec<String>, String> {
         let (mut app, cluster_version) = (App::default(), RESTATED_SINCE);
         for sql in [FIRST, second] {
-            let migration = Migration { sql: sql.into(), cluster_version, ..Default::default() };
+            let (sql, retire_before) = (sql.into(), Some(app.newest().next()));
+            let migration = Migration { sql, retire_before, cluster_version, ..Default::default() };
             app.push(publish(&app, &migration).map_err(|it| it.to_string())?.into());
         }
         let version = app.version(app.newest()).unwrap();

@@ -118,8 +118,8 @@ pub fn lenient(table: &Table, clause: &str) -> String {
     guarded(clause, is_column, |column| format!("json_error_position({column}) = 0"))
 }
 
-/// In lower case.
-fn collation(table: &Table, id: ColumnId) -> String {
+/// A column's, in lower case.
+pub fn collation(table: &Table, id: ColumnId) -> String {
     let tokens = Tokens::new(&table.sql);
     let mut columns = table.columns.iter().zip(TableDefinition::new(&tokens).columns);
     let clause = columns.find(|it| it.0.id == id).and_then(|it| it.1.clause(ClauseKind::Collate));

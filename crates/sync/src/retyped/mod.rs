@@ -12,6 +12,7 @@ mod sources;
 mod triggers;
 mod values;
 
+use crate::older::collation;
 use readers::{Readers, gets_too_deep};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::schema::{AppVersion, Column, ObjectKind, Schema, Table};
@@ -19,7 +20,7 @@ use tidewater_model::{Code, ColumnId, Error, Result, TableId};
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 use tidewater_schema::sql::tokens::Span;
-use tidewater_schema::sql::{Edits, Tokens, mentions, target};
+use tidewater_schema::sql::{Edits, Tokens, mentions, quote, target};
 use tidewater_schema::{PutAside, retyped_columns};
 use values::{Kind, converted};
 
@@ -208,10 +209,32 @@ impl Retyped {
     /// For an expression that can name only this table's columns.
     fn convert_in(&self, table: &Table, tokens: &Tokens, span: Span, edits: &mut Edits) {
         let mut uses = Uses::new(tokens);
-        for at in span.filter(|at| is_name(tokens, *at)) {
-            let column = table.columns.iter().find(|it| tokens.names(at, &it.name));
-            if let Some(affinity) = column.and_then(|column| self.affinity(table, column)) {
-                uses.convert(at, affinity);
+        let column_at = |at: usize| {
+            let named = table.columns.iter().find(|it| tokens.names(at, &it.name));
+            named.filter(|_| span.contains(&at) && is_name(tokens, at))
+        };
+        let retyped = |at| Some((at, self.affinity(table, column_at(at)?)?));
+        let retyped = Vec::from_iter(span.clone().filter_map(retyped));
+        for (at, affinity) in &retyped {
+            uses.convert(*at, *affinity);
+            // A conversion to a number also loses the column's collation, which counts on the left.
+            let is_left = !tokens.follows(qualified(tokens, *at).start, &COMPARISONS);
+            let is_compared = is_left && !compared_with(tokens, *at).is_empty();
+            let column = column_at(*at).filter(|_| is_compared && *affinity != Affinity::Text);
+            if let Some(name) = column.map(|it| collation(table, it.id)).filter(|it| it != "binary")
+            {
+                uses.edits
+                    .entry(*at)
+                    .and_modify(|it| it.1 += &format!(" COLLATE {}", quote(&name)));
+            }
+        }
+        // A column of numbers converts any column that it is compared with, and its conversion doesn't.
+        for (at, _) in retyped.iter().filter(|it| it.1 != Affinity::Text) {
+            for other in compared_with(tokens, *at).into_iter().filter(|it| is_alone(tokens, *it)) {
+                let affinity = column_at(other).map(|it| Affinity::of(&it.declared_type, true));
+                if matches!(affinity, Some(Affinity::None | Affinity::Text)) {
+                    uses.convert(other, Affinity::Numeric);
+                }
             }
         }
         uses.write(edits);
@@ -248,6 +271,37 @@ fn qualified(tokens: &Tokens, at: usize) -> Span {
     starts.last().unwrap_or(at)..at + 1
 }
 
+/// The first token of each value that the name which ends at this token is compared with.
+fn compared_with(tokens: &Tokens, at: usize) -> Vec<usize> {
+    let start = qualified(tokens, at).start;
+    let next = at + 1 + usize::from(tokens.is(at + 1, "NOT"));
+    let mut others =
+        Vec::from_iter(start.checked_sub(2).filter(|_| tokens.follows(start, &COMPARISONS)));
+    if tokens.is(next, "IN") && tokens.is(next + 1, "(") {
+        others.extend(
+            tokens
+                .list(tokens.inside(next + 1))
+                .into_iter()
+                .filter(|it| it.len() == 1)
+                .map(|it| it.start),
+        );
+    } else if tokens.is(next, "BETWEEN") {
+        others.extend([next + 1, next + 3]);
+    } else if tokens.is_any(next, &COMPARISONS) {
+        others.push(next + 1 + usize::from(tokens.is(next + 1, "NOT")));
+    } else if tokens.follows(start, &["CASE"]) {
+        let arms = tokens.until(next, |at| tokens.is_any(at, &["END", "CASE"]));
+        others.extend(arms.filter(|at| tokens.follows(*at, &["WHEN"])));
+    }
+    others
+}
+
+/// Whether no operator binds this token more tightly than a comparison does.
+fn is_alone(tokens: &Tokens, at: usize) -> bool {
+    const TIGHTER: [&str; 12] = ["||", "->", "->>", "+", "-", "*", "/", "%", "&", "|", "<<", ">>"];
+    !tokens.is_any(at + 1, &TIGHTER) && !tokens.follows(at, &TIGHTER)
+}
+
 /// What takes the place of the names that are converted, by where each ends.
 struct Uses<'a> {
     tokens: &'a Tokens<'a>,
@@ -262,28 +316,8 @@ impl<'a> Uses<'a> {
     /// A conversion to a number has no affinity, so a quoted number that it meets loses its quotes.
     fn convert(&mut self, at: usize, affinity: Affinity) {
         let (tokens, name) = (self.tokens, qualified(self.tokens, at));
-        let start = name.start;
         self.edits.insert(at, (name.clone(), in_definition(affinity, tokens.text(name))));
-        let next = at + 1 + usize::from(tokens.is(at + 1, "NOT"));
-        let mut others =
-            Vec::from_iter(start.checked_sub(2).filter(|_| tokens.follows(start, &COMPARISONS)));
-        if tokens.is(next, "IN") && tokens.is(next + 1, "(") {
-            others.extend(
-                tokens
-                    .list(tokens.inside(next + 1))
-                    .into_iter()
-                    .filter(|it| it.len() == 1)
-                    .map(|it| it.start),
-            );
-        } else if tokens.is(next, "BETWEEN") {
-            others.extend([next + 1, next + 3]);
-        } else if tokens.is_any(next, &COMPARISONS) {
-            others.push(next + 1 + usize::from(tokens.is(next + 1, "NOT")));
-        } else if tokens.follows(start, &["CASE"]) {
-            let arms = tokens.until(next, |at| tokens.is_any(at, &["END", "CASE"]));
-            others.extend(arms.filter(|at| tokens.follows(*at, &["WHEN"])));
-        }
-        for at in others
+        for at in compared_with(tokens, at)
             .into_iter()
             .filter(|at| affinity != Affinity::Text && tokens.word(*at).starts_with('\''))
         {

@@ -6,10 +6,11 @@ import { execFileSync } from "node:child_process";
 import { cpSync, mkdirSync, readFileSync, readdirSync } from "node:fs";
 import { dirname } from "node:path";
 import { test } from "node:test";
+import { manage } from "../cluster.js";
 import { DRIVERS } from "./drivers.js";
 import { APP } from "./packed.js";
 import { ARCHIVE, SCHEMA } from "./turso-files.js";
-import { failsWith, newPath, workspace } from "./workspace.js";
+import { failsWith, newPath, openPhone, workspace } from "./workspace.js";
 
 /** @import { Adoption } from "../../../../clients/sync/src/index.js" */
 
@@ -68,6 +69,17 @@ const EXPECTED = {
     unsafe: [["insert t", /may have applied it/]],
     rows: ["1 1.0", "k 1 2", "later 8 8", "m 3 4"],
   },
+  "put-back-then-written": {
+    applied: 0,
+    unsafe: [["update t, update t", /may have applied it/]],
+    rows: [...SEEDED, "pushed 7 7"],
+  },
+  "upsert-replayed": { applied: 1, rows: ["1 1.0", "k 'office' 5", "m 3 4"] },
+  "insert-replayed-on-a-taken-key": {
+    applied: 0,
+    unsafe: [["delete n, insert n", /alike/]],
+    rows: ["1 1.0", "2 3.0", "k 1 2", "m 3 4"],
+  },
   conflicts: {
     applied: 1,
     unsafe: [
@@ -112,6 +124,18 @@ test("an unsafe transaction is listed with its values", async () => {
   const { unsafe } = await (await home.phone()).adopt(path);
   const [before, after] = [3, "signed"].map((a) => ({ id: "m", a, b: 4 }));
   assert.deepEqual(unsafe[3].changes, [{ op: "update", table: "t", before, after }]);
+});
+
+test("a transaction that deletes a row which is now another user's is kept whole", async () => {
+  const old = await oldFile("merged");
+  await old.home.publish("PRAGMA sync = 't by a'");
+  const { token } = await manage("POST", "/v1/tokens", {
+    db: old.home.name,
+    sync: true,
+    user: "1",
+  });
+  const adoption = await (await openPhone(old.home.urlOf(), token)).adopt(old.path);
+  assert.deepEqual([listed(adoption), await old.rows()], [["update t, delete t"], SEEDED]);
 });
 
 test("what Turso's client never logged is reported", async () => {

@@ -88,6 +88,17 @@ test("a check on a retyped column takes and refuses what the home's does", async
   await phone.sync();
 });
 
+test("a formula compares a retyped column with another column, and by its own collation", async () => {
+  const home =
+    await workspace(`CREATE TABLE t(id TEXT PRIMARY KEY, a TEXT COLLATE NOCASE, b TEXT, c,
+    less AS (a < b), same AS (c = a), is_x AS (a = 'x'), is_listed AS (a IN ('x', 7)))`);
+  await home.office(
+    "INSERT INTO t VALUES ('a', '7', '', '7'), ('b', '7', '10', 7), ('c', 'X', 'y', 'x')",
+  );
+  await home.publish("ALTER TABLE t ALTER COLUMN a TO a NUMERIC COLLATE NOCASE");
+  for (const version of [1, 2]) await compare(home, version, ["SELECT * FROM t ORDER BY id"]);
+});
+
 test("an older phone computes a generated column by the newest type and collation", async () => {
   const table = (/** @type {string[]} */ ...[name, collation, type]) =>
     `CREATE TABLE ${name}(id TEXT PRIMARY KEY, a TEXT ${collation}, is_x AS (a = 'x'), n ${type} AS (length(a)));`;

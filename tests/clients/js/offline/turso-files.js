@@ -77,6 +77,24 @@ const FILES = {
     "push",
     "put the backup back",
   ],
+  "put-back-then-written": [
+    "back up",
+    "INSERT INTO t VALUES ('pushed', 7, 7)",
+    "push",
+    "put the backup back",
+    "BEGIN; UPDATE t SET a = 0 WHERE id = 'k'; UPDATE t SET a = 4 WHERE id = 'm'; COMMIT",
+  ],
+  "upsert-replayed": [
+    "INSERT INTO t VALUES ('k', 1, 5) ON CONFLICT(id) DO UPDATE SET b = 5",
+    "office: UPDATE t SET a = 'office' WHERE id = 'k'",
+    "pull",
+  ],
+  "insert-replayed-on-a-taken-key": [
+    "INSERT INTO n(v) VALUES (2)",
+    "office: INSERT INTO n(v) VALUES (3)",
+    "pull",
+  ],
+  merged: ["BEGIN; UPDATE t SET b = 6 WHERE id = 'k'; DELETE FROM t WHERE id = 'm'; COMMIT"],
   conflicts: [
     "INSERT INTO t VALUES ('n', 'phone', 0)",
     "UPDATE t SET b = 1 WHERE id = 'n'",
@@ -142,6 +160,8 @@ async function make(folder, steps) {
     } else if (step === "put the backup back") {
       await whileClosed(() => rmSync(folder, { recursive: true }));
       cpSync(`${APP}/backup`, folder, { recursive: true });
+      rmSync(`${APP}/backup`, { recursive: true });
+      if (step !== steps.at(-1)) db = await open();
     } else await db.exec(step);
   }
   await db.close();
