@@ -18,6 +18,8 @@ const STEPS: &[&str] = &[
     include_str!("format-6.sql"),
     include_str!("format-7.sql"),
     include_str!("format-8.sql"),
+    include_str!("format-9.sql"),
+    include_str!("format-10.sql"),
 ];
 const SINCE: &str = "-- Since cluster version ";
 

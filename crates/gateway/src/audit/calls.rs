@@ -50,6 +50,7 @@ impl Audited {
                 ("query", &[("app", app), ("route", it)])
             }
             ("PUT", ["v1", "apps", app, it @ "python-libsql"]) => (*it, &[("app", app)]),
+            ("PUT", ["v1", "databases", db, it @ "python-libsql"]) => (*it, &[("db", db)]),
             ("POST", ["v1", "apps", app, "rollout"]) => ("rollout", &[("app", app)]),
             ("POST", ["v1", "apps", app, route @ "dry-run"]) => {
                 ("read", &[("app", app), ("route", route)])
@@ -87,6 +88,7 @@ impl Audited {
         call: impl Future<Output = Result<Response>>,
     ) -> Result<Response> {
         let Self { mut entry, caller, query } = self;
+        audit.date(&mut entry);
         let mut asked = Map::from_iter(query.into_iter().map(|(key, text)| (key, text.into())));
         if takes_body(&entry) && !body.trim_ascii().is_empty() {
             // A handler would also take its fields as an array, in which they have no names.

@@ -4,14 +4,16 @@
 //! of two requests with the same transaction only one can decide it, and the other reads the outcome.
 
 use super::marks::{Marks, Reason, Rejection, Seq, Writer};
-use super::ops::{Operation, Spelled, Speller, Verb};
+use super::ops::{Operation, Spelled, Speller, Trial, Verb};
 use super::owner::Ruling;
 use super::permits::not_owned;
 use super::{Caller, Phones, check_count};
 use serde::Deserialize;
 use serde_json::json;
 use tidewater_model::schema::{CREATE_SYNC_WRITERS, SYNC_WRITERS};
-use tidewater_model::sql::{Command, Condition, Output, SqlError, SqlRequest, Statement, Step};
+use tidewater_model::sql::{
+    Command, Condition, Output, Session, SqlError, SqlRequest, Statement, Step,
+};
 use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{Code, Error, Result, Version};
 use tidewater_schema::LaterReleases;
@@ -37,6 +39,14 @@ struct Transaction {
     ops: Vec<Operation>,
 }
 
+/// How far a push has got. It may take several requests to the home.
+#[derive(Default)]
+struct Progress {
+    /// How many of its first transactions are known to be applied.
+    applied: usize,
+    has_committed: bool,
+}
+
 /// How a request to the home ended.
 enum Ran {
     Whole,
@@ -60,52 +70,80 @@ impl Phones {
                  `tidewater cluster finalize`. The file keeps its writes until then",
             ));
         }
+        let mut progress = Progress::default();
+        let rejected = match self.decide(caller, all, &mut progress).await {
+            // The client sends the rest again, and hears of the error then.
+            Err(_) if progress.applied > 0 => None,
+            Err(error) if progress.has_committed => {
+                let message = format!("the push stopped part of the way, so push again: {error}");
+                return Err(Code::OutcomeUnknown.error(message));
+            }
+            outcome => outcome?,
+        };
+        Ok(json!({"applied": progress.applied, "rejected": rejected}).to_string())
+    }
+
+    /// Goes on up to the first transaction that is rejected, and gives the reason.
+    async fn decide(
+        &self,
+        caller: &Caller,
+        all: &[Transaction],
+        progress: &mut Progress,
+    ) -> Result<Option<Rejection>> {
+        let Progress { applied, has_committed } = progress;
         let writers = Vec::from_iter(all.iter().map(|it| it.writer.clone()));
         let lowest = all.iter().map(|it| it.seq).min();
         let read_marks = async || Marks::read(caller, &writers, lowest).await;
-        let (mut marks, mut applied, mut at_once, mut tries) =
-            (read_marks().await?, 0, all.len(), 0);
-        while let Some(next) = all.get(applied) {
+        let (mut marks, mut at_once, mut tries) = (read_marks().await?, all.len(), 0);
+        while let Some(next) = all.get(*applied) {
             match marks.outcome(&next.writer, next.seq) {
-                Some(Ok(())) => applied += 1,
-                Some(Err(why)) => {
-                    return Ok(json!({"applied": applied, "rejected": why}).to_string());
-                }
+                Some(Ok(())) => *applied += 1,
+                Some(Err(why)) => return Ok(Some(why)),
                 None if tries == TRIES => {
                     return Err(Code::Unavailable.error(
                         "other requests keep changing this writer's mark or its tables: push again",
                     ));
                 }
                 None => {
-                    let rest = &all[applied..all.len().min(applied + at_once)];
+                    let rest = &all[*applied..all.len().min(*applied + at_once)];
                     let mut moved = marks.clone();
-                    let (place, why) = match self.run(caller, rest, &mut moved).await? {
-                        Ran::Whole => {
-                            marks = moved;
-                            continue;
-                        }
-                        Ran::Overtaken => {
-                            (marks, tries) = (read_marks().await?, tries + 1);
-                            continue;
-                        }
-                        Ran::Refused(_) if rest.len() > 1 => {
-                            at_once = rest.len() / 2;
-                            continue;
-                        }
-                        Ran::Refused(why) => (0, why),
-                        Ran::Failed(place, why) => (place, why),
-                    };
-                    reject(caller, &rest[place], &why, read_marks().await?).await?;
+                    let (place, why) =
+                        match self.run(caller, rest, &mut moved, has_committed).await? {
+                            Ran::Whole => {
+                                marks = moved;
+                                continue;
+                            }
+                            Ran::Overtaken => {
+                                (marks, tries) = (read_marks().await?, tries + 1);
+                                continue;
+                            }
+                            Ran::Refused(_) if rest.len() > 1 => {
+                                at_once = rest.len() / 2;
+                                continue;
+                            }
+                            Ran::Refused(why) => (0, why),
+                            Ran::Failed(place, why) => (place, why),
+                        };
+                    reject(caller, &rest[place], &why, read_marks().await?, has_committed).await?;
                     (marks, tries) = (read_marks().await?, tries + 1);
                 }
             }
         }
-        Ok(json!({"applied": applied, "rejected": null}).to_string())
+        Ok(None)
     }
 
     /// Runs the first transaction, and those after it that are undecided and of the same version.
-    async fn run(&self, caller: &Caller, all: &[Transaction], marks: &mut Marks) -> Result<Ran> {
+    async fn run(
+        &self,
+        caller: &Caller,
+        all: &[Transaction],
+        marks: &mut Marks,
+        has_committed: &mut bool,
+    ) -> Result<Ran> {
         let mut speller = self.speller(caller, all[0].version).await?;
+        let ops = all.iter().take_while(|it| it.version == all[0].version).flat_map(|it| &it.ops);
+        speller.with_hidden_children =
+            speller.find_hidden_children(caller, Vec::from_iter(ops)).await?;
         let mut batch = Batch::default();
         for (place, it) in all.iter().enumerate() {
             if it.version != all[0].version || marks.outcome(&it.writer, it.seq).is_some() {
@@ -126,18 +164,24 @@ impl Phones {
             let probes =
                 permits.map(|it| it.or_at_start.clone().map(|it| batch.probe(required(it))));
             let mut probes = Vec::from_iter(probes).into_iter();
-            for (op, Spelled { statement, permits }) in statements.into_iter().enumerate() {
+            for (op, Spelled { permits, trial, statement }) in statements.into_iter().enumerate() {
                 for (permit, probe) in permits.into_iter().zip(&mut probes) {
                     batch.add_unless(probe, required(permit.condition), Role::Permit(place, op));
                 }
+                if let Some(trial) = trial {
+                    batch.try_out(trial, place, op);
+                }
+                let Some(statement) = statement else { continue };
                 batch.add(statement, Role::Write(place, Some(op)));
-                if it.ops[op].op != Verb::Delete {
-                    batch.add(changed_one_row(), Role::Count(place, op, it.ops[op].op));
+                match it.ops[op].op {
+                    // Only a release that has just changed the table's key lets it meet more rows.
+                    Verb::Delete => batch.add(bare(&requiring("changes() <= 1")), Role::Guard),
+                    verb => batch.add(changed_one_row(), Role::Count(place, op, verb)),
                 }
             }
             batch.add(bare("COMMIT"), Role::Write(place, None));
         }
-        batch.run(caller, speller.spoken.map(|it| it.version)).await
+        batch.run(caller, speller.spoken.map(|it| it.version), has_committed).await
     }
 
     async fn speller(&self, caller: &Caller, version: Version) -> Result<Speller> {
@@ -151,12 +195,12 @@ impl Phones {
         let later = (!is_served).then(|| LaterReleases::after(&app, version));
         let spoken =
             if is_served { version } else { app.first_standing(version.max(app.oldest_live())) };
-        let stored = [standing.version, standing.newest.0].into_iter().filter(|it| *it > spoken);
-        let stored = stored.filter_map(|it| app.version(it)).collect();
+        let stored = [standing.version, standing.newest.0];
         let ruling = app.version(spoken.max(standing.version)).filter(|_| caller.user.is_some());
         let rules = ruling.map(|it| Ruling::of(&app, spoken, it)).transpose()?;
         let (spoken, user) = (app.version(spoken), caller.user.clone().map(|it| (it, rules)));
-        Ok(Speller { spoken, stored, own, later, user, met: Default::default() })
+        let (with_hidden_children, met) = Default::default();
+        Ok(Speller { app, spoken, stored, own, later, user, with_hidden_children, met })
     }
 }
 
@@ -166,6 +210,7 @@ async fn reject(
     it: &Transaction,
     why: &Rejection,
     mut marks: Marks,
+    has_committed: &mut bool,
 ) -> Result<()> {
     if marks.outcome(&it.writer, it.seq).is_some() {
         return Ok(());
@@ -173,7 +218,7 @@ async fn reject(
     let mut batch = Batch::default();
     batch.begin(marks.record(&it.writer, it.seq, Some(why)));
     batch.add(bare("COMMIT"), Role::Frame);
-    match batch.run(caller, None).await? {
+    match batch.run(caller, None, has_committed).await? {
         Ran::Refused(why) => Err(Code::TooLarge.error(why.message)),
         _ => Ok(()),
     }
@@ -193,6 +238,8 @@ enum Role {
     Count(usize, usize, Verb),
     /// That operation would write a row that is not the user's.
     Permit(usize, usize),
+    /// That operation has failed its trial.
+    Trial(usize, usize),
 }
 
 /// Steps of which none runs after a failure.
@@ -231,6 +278,14 @@ impl Batch {
         self.add_if(self.is_sound.clone(), statement, Role::Probe)
     }
 
+    fn try_out(&mut self, Trial { statements, condition }: Trial, place: usize, op: usize) {
+        self.add(bare("SAVEPOINT trial"), Role::Frame);
+        statements.into_iter().for_each(|it| self.add(it, Role::Write(place, Some(op))));
+        self.add(required(condition), Role::Trial(place, op));
+        self.add(bare("ROLLBACK TO trial"), Role::Frame);
+        self.add(bare("RELEASE trial"), Role::Frame);
+    }
+
     fn begin(&mut self, marking: Vec<Statement>) {
         self.add(bare("BEGIN IMMEDIATE"), Role::Frame);
         if self.steps.len() == 1 {
@@ -247,10 +302,22 @@ impl Batch {
         }
     }
 
-    async fn run(mut self, caller: &Caller, version: Option<Version>) -> Result<Ran> {
+    async fn run(
+        mut self,
+        caller: &Caller,
+        version: Option<Version>,
+        has_committed: &mut bool,
+    ) -> Result<Ran> {
+        let first_commit = self.steps.iter().position(|it| it.statement.sql == "COMMIT");
         let commands = vec![Command::Batch(std::mem::take(&mut self.steps))];
         // Closing rolls back the transaction that a failure has left open.
-        let request = SqlRequest { commands, close: true, version, ..SqlRequest::default() };
+        let request = SqlRequest {
+            commands,
+            session: Session::of_push(),
+            close: true,
+            version,
+            ..SqlRequest::default()
+        };
         let reply = (caller.run)(request).await;
         let results = match reply.and_then(|mut it| Ok(it.results.remove(0)?)) {
             Ok(Output::Batch(results)) => results,
@@ -261,6 +328,7 @@ impl Batch {
             Err(error) if error.code == Code::VersionRetired => return Ok(Ran::Overtaken),
             Err(error) => return Err(error),
         };
+        *has_committed |= first_commit.is_some_and(|at| matches!(results[at], Some(Ok(_))));
         let failures =
             results.into_iter().zip(self.roles).filter(|it| !matches!(it.1, Role::Probe));
         match failures.filter_map(|(result, role)| Some((result?.err()?, role))).next() {
@@ -295,6 +363,11 @@ fn judge(error: SqlError, role: Role) -> Result<Ran> {
             Reason::Constraint.because("a trigger at the home ignored the insert"),
         ),
         Role::Permit(place, op) if is_unmet => (place, Some(op), not_owned()),
+        Role::Trial(place, op) if is_unmet => {
+            let why =
+                "another row has one of its unique keys, or a constraint or trigger refuses it";
+            (place, Some(op), Reason::Constraint.because(why))
+        }
         Role::Write(place, op) if is_constraint => {
             (place, op, Reason::Constraint.because(error.message))
         }

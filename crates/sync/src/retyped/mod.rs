@@ -12,23 +12,32 @@ mod sources;
 mod triggers;
 mod values;
 
-use crate::failed;
+use crate::older::collation;
 use readers::{Readers, gets_too_deep};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::schema::{AppVersion, Column, ObjectKind, Schema, Table};
-use tidewater_model::{ColumnId, Result, TableId};
-use tidewater_schema::retyped_columns;
+use tidewater_model::{Code, ColumnId, Error, Result, TableId};
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 use tidewater_schema::sql::tokens::Span;
-use tidewater_schema::sql::{Edits, Tokens, mentions, target};
-use values::converted;
+use tidewater_schema::sql::{Edits, Tokens, mentions, quote, target};
+use tidewater_schema::{PutAside, retyped_columns};
+use values::{Kind, converted};
 
 const COMPARISONS: [&str; 9] = ["=", "==", "<>", "!=", "<", "<=", ">", ">=", "IS"];
 
 /// The columns that are to declare no type, each with the affinity that it had.
 #[derive(Clone, Default)]
 pub struct Retyped(BTreeMap<(TableId, ColumnId), Affinity>);
+
+/// A column of a table or a view that has the values of a retyped column.
+pub struct Untyped {
+    pub source: String,
+    pub column: String,
+    /// The one that it is compared by.
+    pub affinity: Affinity,
+    pub collation: String,
+}
 
 impl Retyped {
     pub fn of(version: &AppVersion) -> Result<Self> {
@@ -107,6 +116,25 @@ impl Retyped {
         Ok(portable)
     }
 
+    /// For whoever rewrites the statements that run on a file with these schemas, the app's first.
+    pub fn untyped(&self, schemas: &[&Schema]) -> Result<Vec<Untyped>> {
+        let mut found = Vec::new();
+        if self.is_empty() {
+            return Ok(found);
+        }
+        let scratch = readers::scratch(schemas.iter().copied()).map_err(failed)?;
+        let readers = Readers::new(self, schemas, &scratch);
+        for source in BTreeSet::from_iter(readers.involved()) {
+            for field in readers.fields(source).unwrap_or_default() {
+                if let Kind::Retyped(affinity) = field.kind {
+                    let (column, collation) = (field.name, field.collation);
+                    found.push(Untyped { source: source.into(), column, affinity, collation });
+                }
+            }
+        }
+        Ok(found)
+    }
+
     /// The columns that must keep their type, as converting them would make the definition of their
     /// table or of an index too deep. These are the ones to lose it, of `all` that are retyped.
     pub fn too_deep<'a>(
@@ -181,14 +209,53 @@ impl Retyped {
     /// For an expression that can name only this table's columns.
     fn convert_in(&self, table: &Table, tokens: &Tokens, span: Span, edits: &mut Edits) {
         let mut uses = Uses::new(tokens);
-        for at in span.filter(|at| is_name(tokens, *at)) {
-            let column = table.columns.iter().find(|it| tokens.names(at, &it.name));
-            if let Some(affinity) = column.and_then(|column| self.affinity(table, column)) {
-                uses.convert(at, affinity);
+        let column_at = |at: usize| {
+            let named = table.columns.iter().find(|it| tokens.names(at, &it.name));
+            named.filter(|_| span.contains(&at) && is_name(tokens, at))
+        };
+        let retyped = |at| Some((at, self.affinity(table, column_at(at)?)?));
+        let retyped = Vec::from_iter(span.clone().filter_map(retyped));
+        for (at, affinity) in &retyped {
+            uses.convert(*at, *affinity);
+            // A conversion to a number also loses the column's collation, which counts on the left.
+            let is_left = !tokens.follows(qualified(tokens, *at).start, &COMPARISONS);
+            let is_compared = is_left && !compared_with(tokens, *at).is_empty();
+            let column = column_at(*at).filter(|_| is_compared && *affinity != Affinity::Text);
+            if let Some(name) = column.map(|it| collation(table, it.id)).filter(|it| it != "binary")
+            {
+                uses.edits
+                    .entry(*at)
+                    .and_modify(|it| it.1 += &format!(" COLLATE {}", quote(&name)));
+            }
+        }
+        // A column of numbers converts any column that it is compared with, and its conversion doesn't.
+        for (at, _) in retyped.iter().filter(|it| it.1 != Affinity::Text) {
+            for other in compared_with(tokens, *at).into_iter().filter(|it| is_alone(tokens, *it)) {
+                let affinity = column_at(other).map(|it| Affinity::of(&it.declared_type, true));
+                if matches!(affinity, Some(Affinity::None | Affinity::Text)) {
+                    uses.convert(other, Affinity::Numeric);
+                }
             }
         }
         uses.write(edits);
     }
+}
+
+/// The statements that make a schema's tables, and then those that make everything else.
+pub fn definitions(schema: &Schema) -> (Vec<String>, Vec<String>) {
+    let tables = |shadow| schema.tables.iter().filter(move |table| table.shadow == shadow);
+    let objects = schema.objects.iter().filter(|object| !PutAside::is_note(object));
+    let (virtual_tables, others): (Vec<_>, Vec<_>) =
+        objects.partition(|object| object.kind == ObjectKind::VirtualTable);
+    let mut first: Vec<_> = tables(false).map(|table| table.sql.clone()).collect();
+    first.extend(virtual_tables.iter().map(|object| object.sql.clone()));
+    // Unless the connection is loading, a virtual table has made most of its shadow tables.
+    first.extend(tables(true).map(|table| table.sql.replacen("TABLE", "TABLE IF NOT EXISTS", 1)));
+    (first, others.iter().map(|object| object.sql.clone()).collect())
+}
+
+fn failed(cause: rusqlite::Error) -> Error {
+    Code::Unavailable.error(format!("the schema could not be rewritten for stock SQLite: {cause}"))
 }
 
 /// Whether a token may mean a column.
@@ -202,6 +269,37 @@ fn is_name(tokens: &Tokens, at: usize) -> bool {
 fn qualified(tokens: &Tokens, at: usize) -> Span {
     let starts = std::iter::successors(Some(at), |at| tokens.follows(*at, &["."]).then(|| at - 2));
     starts.last().unwrap_or(at)..at + 1
+}
+
+/// The first token of each value that the name which ends at this token is compared with.
+fn compared_with(tokens: &Tokens, at: usize) -> Vec<usize> {
+    let start = qualified(tokens, at).start;
+    let next = at + 1 + usize::from(tokens.is(at + 1, "NOT"));
+    let mut others =
+        Vec::from_iter(start.checked_sub(2).filter(|_| tokens.follows(start, &COMPARISONS)));
+    if tokens.is(next, "IN") && tokens.is(next + 1, "(") {
+        others.extend(
+            tokens
+                .list(tokens.inside(next + 1))
+                .into_iter()
+                .filter(|it| it.len() == 1)
+                .map(|it| it.start),
+        );
+    } else if tokens.is(next, "BETWEEN") {
+        others.extend([next + 1, next + 3]);
+    } else if tokens.is_any(next, &COMPARISONS) {
+        others.push(next + 1 + usize::from(tokens.is(next + 1, "NOT")));
+    } else if tokens.follows(start, &["CASE"]) {
+        let arms = tokens.until(next, |at| tokens.is_any(at, &["END", "CASE"]));
+        others.extend(arms.filter(|at| tokens.follows(*at, &["WHEN"])));
+    }
+    others
+}
+
+/// Whether no operator binds this token more tightly than a comparison does.
+fn is_alone(tokens: &Tokens, at: usize) -> bool {
+    const TIGHTER: [&str; 12] = ["||", "->", "->>", "+", "-", "*", "/", "%", "&", "|", "<<", ">>"];
+    !tokens.is_any(at + 1, &TIGHTER) && !tokens.follows(at, &TIGHTER)
 }
 
 /// What takes the place of the names that are converted, by where each ends.
@@ -218,28 +316,8 @@ impl<'a> Uses<'a> {
     /// A conversion to a number has no affinity, so a quoted number that it meets loses its quotes.
     fn convert(&mut self, at: usize, affinity: Affinity) {
         let (tokens, name) = (self.tokens, qualified(self.tokens, at));
-        let start = name.start;
         self.edits.insert(at, (name.clone(), in_definition(affinity, tokens.text(name))));
-        let next = at + 1 + usize::from(tokens.is(at + 1, "NOT"));
-        let mut others =
-            Vec::from_iter(start.checked_sub(2).filter(|_| tokens.follows(start, &COMPARISONS)));
-        if tokens.is(next, "IN") && tokens.is(next + 1, "(") {
-            others.extend(
-                tokens
-                    .list(tokens.inside(next + 1))
-                    .into_iter()
-                    .filter(|it| it.len() == 1)
-                    .map(|it| it.start),
-            );
-        } else if tokens.is(next, "BETWEEN") {
-            others.extend([next + 1, next + 3]);
-        } else if tokens.is_any(next, &COMPARISONS) {
-            others.push(next + 1 + usize::from(tokens.is(next + 1, "NOT")));
-        } else if tokens.follows(start, &["CASE"]) {
-            let arms = tokens.until(next, |at| tokens.is_any(at, &["END", "CASE"]));
-            others.extend(arms.filter(|at| tokens.follows(*at, &["WHEN"])));
-        }
-        for at in others
+        for at in compared_with(tokens, at)
             .into_iter()
             .filter(|at| affinity != Affinity::Text && tokens.word(*at).starts_with('\''))
         {
