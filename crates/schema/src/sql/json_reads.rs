@@ -25,14 +25,20 @@ const CHAINING: [&str; 3] = ["->", "->>", "||"];
 
 /// The formula, which reads NULL in place of each value that it parses, that comes from a column, and that
 /// fails its `test`. A value that has such a guard already gets no other.
-pub fn guarded(formula: &str, is_column: impl Fn(&str) -> bool, test: impl Fn(&str) -> String) -> String {
+pub fn guarded(
+    formula: &str,
+    is_column: impl Fn(&str) -> bool,
+    test: impl Fn(&str) -> String,
+) -> String {
     let with_one_more = |formula: &String| {
         let tokens = Tokens::new(formula);
         let opening = |value: Span| format!("CASE WHEN {} THEN ", test(tokens.text(value)));
         let needs_one = |value: &Span| {
             let mut results = value.clone().filter(|at| tokens.follows(*at, &["THEN"]));
-            let is_guard = |at| tokens.text(value.start..at) == opening(at..value.end - 1).trim_end();
-            value.clone().any(|at| !tokens.is_literal(at) && is_column(&tokens.name(at))) && !results.any(is_guard)
+            let is_guard =
+                |at| tokens.text(value.start..at) == opening(at..value.end - 1).trim_end();
+            value.clone().any(|at| !tokens.is_literal(at) && is_column(&tokens.name(at)))
+                && !results.any(is_guard)
         };
         // An inner value is guarded before the guard of an outer one repeats it.
         let parsed = tokens.all().filter_map(|at| parsed_at(&tokens, at));
