@@ -4,12 +4,14 @@ use crate::files::{OpenFile, start_of};
 use crate::manifest::{File, Head, Kind, SHARDS_FOLDER, STAMPS_IN_PAGE};
 use crate::needed::needed_in_shard;
 use crate::objects::{Fault, Objects, Outcome};
+use crate::parity::size_with_parity;
 use futures::{StreamExt, stream};
 use object_store::{ObjectStore, path::Path};
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_model::lineage::{ClusterId, Heard};
-use tidewater_model::{Code, Result, ShardId, SnapshotId};
+use tidewater_model::{Code, Error, Result, ShardId, SnapshotId};
 
 const CACHE_BYTES: u64 = 64 << 20;
 /// Fewer than the damaged objects that [`Objects`] keeps track of.
@@ -28,6 +30,9 @@ pub struct CheckedCopy {
     pub newest: Heard,
     pub missing: Vec<Path>,
     pub damaged: Vec<Path>,
+    /// The store fails to give these, with this error, though it gives others. MinIO does so once it
+    /// has found damage itself.
+    pub unreadable: BTreeMap<Path, Error>,
 }
 
 pub async fn check_copy(store: Arc<dyn ObjectStore>, depth: Depth) -> Result<CheckedCopy> {
@@ -42,12 +47,12 @@ pub async fn check_copy(store: Arc<dyn ObjectStore>, depth: Depth) -> Result<Che
     let sizes = FxHashMap::from_iter(sizes);
     for shard in head.shard_ids() {
         let needed = needed_in_shard(objects, &head, shard).await;
-        if let Some(needed) = copy.note(objects, needed)? {
+        if let Some(needed) = copy.note(objects, needed).await? {
             copy.check_files(objects, &sizes, shard, needed.files, depth).await?;
             others.extend(needed.manifests.iter().map(|id| id.path(Some(shard), Kind::Manifest)));
         }
     }
-    if let Some(apps) = copy.note(objects, objects.apps(&head).await)? {
+    if let Some(apps) = copy.note(objects, objects.apps(&head).await).await? {
         others.extend(apps.0.iter().flat_map(|(app, index)| index.paths(*app)));
     }
     let read = async |path: Path| (objects.whole(&path).await.map(drop), path);
@@ -62,12 +67,12 @@ pub async fn check_copy(store: Arc<dyn ObjectStore>, depth: Depth) -> Result<Che
 
 impl CheckedCopy {
     /// Takes in the outcome of a read that ran alone. It fails if the store does.
-    fn note<T>(&mut self, objects: &Objects, read: Outcome<T>) -> Outcome<Option<T>> {
+    async fn note<T>(&mut self, objects: &Objects, read: Outcome<T>) -> Outcome<Option<T>> {
         let suspects: Vec<_> = objects.damage.all().into_keys().collect();
-        self.note_about(objects, read, &suspects)
+        self.note_about(objects, read, &suspects).await
     }
 
-    fn note_about<T>(
+    async fn note_about<T>(
         &mut self,
         objects: &Objects,
         read: Outcome<T>,
@@ -84,7 +89,9 @@ impl CheckedCopy {
                     self.damaged.push(path.clone());
                 }
                 if self.damaged.len() == before {
-                    return Err(fault);
+                    let path = fault.failed_get().ok_or(fault.clone())?;
+                    objects.read_head().await?;
+                    self.unreadable.insert(path, fault.into());
                 }
             }
         }
@@ -98,7 +105,7 @@ impl CheckedCopy {
     ) -> Outcome<()> {
         let mut reads = stream::iter(reads).buffered(READS_AT_ONCE);
         while let Some((read, path)) = reads.next().await {
-            self.note_about(objects, read, &[path])?;
+            self.note_about(objects, read, &[path]).await?;
         }
         Ok(())
     }
@@ -117,11 +124,18 @@ impl CheckedCopy {
             match sizes.get(&path) {
                 None => self.missing.push(path),
                 Some(size) if !fits(&file, *size) => self.damaged.push(path),
-                Some(_) if depth == Depth::Checksums => to_read.push((file, path)),
+                Some(size) if depth == Depth::Checksums => to_read.push((file, path, *size)),
                 Some(_) => {}
             }
         }
-        let read = async |(file, path)| (OpenFile::check(objects, shard, &file).await, path);
+        let read = async |(file, path, size): (File, Path, u64)| {
+            let mut checked = OpenFile::check(objects, shard, &file).await;
+            if checked.is_ok() {
+                let start = start_of(file.id);
+                checked = objects.check_parity(&path, start..start + file.bytes, size).await;
+            }
+            (checked, path)
+        };
         self.read_all(objects, to_read.into_iter().map(read)).await
     }
 }
@@ -129,9 +143,7 @@ impl CheckedCopy {
 /// Whether the size of a file's object is right. Its parity may follow it, and in a bundle other files may.
 fn fits(file: &File, size: u64) -> bool {
     let end = start_of(file.id) + file.bytes;
-    size == end
-        || size == crate::parity::size_with_parity(end)
-        || (size > end && file.id.offset.is_some())
+    size == end || size == size_with_parity(end) || (size > end && file.id.offset.is_some())
 }
 
 /// Those of the retained snapshots, newest first.

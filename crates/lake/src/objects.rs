@@ -68,6 +68,13 @@ impl Fault {
         matches!(self, Self::Failed(error) if error.message.starts_with(&format!("{FAILED_TO} put")))
     }
 
+    /// The object that the store failed to give, if that is the fault.
+    pub fn failed_get(&self) -> Option<Path> {
+        let Self::Failed(error) = self else { return None };
+        let rest = error.message.strip_prefix(FAILED_TO)?.strip_prefix(" get ")?;
+        Some(rest.split_once(" (")?.0.into())
+    }
+
     /// Whether an object is surely damaged or lost, so that asking again won't help.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Failed(error) if error.message.ends_with(crate::damage::ADVICE))
@@ -128,7 +135,7 @@ impl Objects {
     /// A get whose reply `check`s out. The embedded store may find damage first, and says so.
     ///
     /// Bytes may be damaged on their way, so only a second bad reply shows that the object is.
-    async fn get_checked<T, Get: Future<Output = object_store::Result<T>>>(
+    pub async fn get_checked<T, Get: Future<Output = object_store::Result<T>>>(
         &self,
         (path, extent): (&Path, impl FnOnce() -> Extent),
         get: impl Fn() -> Get,
@@ -540,7 +547,7 @@ fn get_options(path: &Path) -> GetOptions {
 }
 
 /// A store answers a range that runs past an object's end with what there is.
-async fn get_exactly(
+pub(crate) async fn get_exactly(
     store: &dyn ObjectStore,
     path: &Path,
     range: Range<u64>,

@@ -4,9 +4,9 @@
 //! fails its checksum, each eighth in turn is rebuilt from the others, until the piece passes. That
 //! mends any damage within one eighth. The object stays as it is, and is still listed as damaged.
 
-use crate::damage::Piece;
+use crate::damage::{Extent, Piece};
 use crate::manifest::{Kind, ObjectId};
-use crate::objects::{Objects, Outcome};
+use crate::objects::{Objects, Outcome, get_exactly};
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -49,6 +49,17 @@ pub(crate) fn file_bytes_in(ending: &[u8]) -> Option<u64> {
     Some(u64::from_le_bytes(*ending.strip_suffix(MAGIC)?.last_chunk()?))
 }
 
+/// Whether the parity and the trailer that follow a file of so many bytes are right. A file that
+/// `may_lack` them may be followed by another instead, and then neither matches.
+fn is_sound(stored: &[u8], file_bytes: usize, may_lack: bool) -> bool {
+    let (file, ending) = stored.split_at(file_bytes);
+    match (ending.starts_with(&parity_of(file)), file_bytes_in(ending) == Some(file_bytes as u64)) {
+        (true, true) => true,
+        (false, false) => may_lack,
+        _ => false,
+    }
+}
+
 /// `stored` is a file of so many bytes and its parity, and the piece's range is counted from `start`.
 fn mend(stored: &[u8], (start, file_bytes): (u64, usize), piece: &Piece) -> Option<Bytes> {
     let (file, parity) = stored.split_at(file_bytes);
@@ -87,6 +98,21 @@ impl Objects {
         }
     }
 
+    /// Checks the parity of the file that lies at this range of an object of this size, if it has any.
+    pub async fn check_parity(&self, path: &Path, file: Range<u64>, size: u64) -> Outcome<()> {
+        let bytes = file.end - file.start;
+        let stored = file.start..file.start + size_with_parity(bytes);
+        if size < stored.end {
+            return Ok(());
+        }
+        let get = || get_exactly(&*self.store, path, stored.clone());
+        let check = |read: Bytes| match is_sound(&read, bytes as usize, stored != (0..size)) {
+            true => Ok(read),
+            false => Err("its parity doesn't match".into()),
+        };
+        self.get_checked((path, || Extent::Whole), get, check).await.map(drop)
+    }
+
     async fn pieces_by_parity(
         &self,
         path: &Path,
@@ -116,6 +142,20 @@ impl Objects {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_check_finds_damage_in_parity_and_takes_no_other_file_for_it() {
+        let file = Bytes::from_iter((0..1001).map(|at| (at * 37 % 251) as u8));
+        let sound = with_parity(file.clone(), ClusterVersion(4));
+        assert!(is_sound(&sound, file.len(), false));
+        for at in file.len()..sound.len() {
+            let mut stored = sound.to_vec();
+            stored[at] ^= 1;
+            assert!(!is_sound(&stored, file.len(), true), "at {at}");
+        }
+        let bundle = &file.repeat(2)[..sound.len()];
+        assert!(is_sound(bundle, file.len(), true) && !is_sound(bundle, file.len(), false));
+    }
 
     #[test]
     fn damage_within_one_stripe_is_mended_and_any_other_is_refused() {

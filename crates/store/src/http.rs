@@ -6,7 +6,7 @@ use reqwest::Certificate;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use std::net::SocketAddr;
 use std::{io, sync::Arc, time::Duration};
-use tidewater_model::config::ClusterConfig;
+use tidewater_model::config::{ClusterConfig, Role};
 use tidewater_net::tls::{AUTHORITY_FILE, Authorities};
 use tidewater_net::{Certificates, Net};
 
@@ -23,7 +23,7 @@ impl Http {
         let authorities = certificates.as_ref().map(|it| it.authorities());
         let trusted = match config.dev {
             Some(_) => Ok(Vec::new()),
-            None => Certificate::from_pem_bundle(&std::fs::read(config.keys.join(AUTHORITY_FILE))?),
+            None => Certificate::from_pem_bundle(&read_authorities(config)?),
         };
         let client = trusted.and_then(client).map_err(io::Error::other)?;
         Ok(Self { certificates, current: Mutex::new((authorities, client)) })
@@ -38,6 +38,19 @@ impl Http {
             *current = (authorities, client(trusted)?);
         }
         Ok(current.1.clone())
+    }
+}
+
+/// Only the cluster's own store nodes are sure to need them, so a machine that checks a backup may have none.
+fn read_authorities(config: &ClusterConfig) -> io::Result<Vec<u8>> {
+    let path = config.keys.join(AUTHORITY_FILE);
+    let has_own_store =
+        config.with_role(Role::Store).any(|it| config.store.endpoints.contains(&config.url(it)));
+    match std::fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound && !has_own_store => Ok(Vec::new()),
+        read => read.map_err(|error| {
+            io::Error::new(error.kind(), format!("can't read {}: {error}", path.display()))
+        }),
     }
 }
 

@@ -1,11 +1,9 @@
 //! `tidewater check-backup`: whether a copy of the bucket has, undamaged, all that its `head` leads to.
 
 use anyhow::{Context, Result, ensure};
-use object_store::path::Path;
+use std::fmt::Display;
 use std::path::PathBuf;
 use tidewater_lake::{CheckedCopy, Depth, check_copy};
-
-const MOST_NAMED: usize = 20;
 
 #[derive(clap::Args)]
 pub struct CheckBackupCommand {
@@ -27,9 +25,11 @@ pub fn run(CheckBackupCommand { config, bucket, sizes_only }: CheckBackupCommand
     let check = async { anyhow::Ok(check_copy(tidewater_store::open(&config)?, depth).await?) };
     let checked = tokio::runtime::Runtime::new()?.block_on(check);
     let bucket = &config.store.bucket;
-    let CheckedCopy { newest, missing, damaged } =
+    let CheckedCopy { newest, missing, damaged, unreadable } =
         checked.with_context(|| format!("can't check the bucket {bucket}"))?;
-    let flaws = describe("that it lacks", &missing) + &describe("that are damaged", &damaged);
+    let flaws = describe("that it lacks", &missing)
+        + &describe("that are damaged", &damaged)
+        + &describe("that the store fails to give", &Vec::from_iter(unreadable.values()));
     ensure!(flaws.is_empty(), "the bucket {bucket} is not whole. {}", flaws.trim_end());
     let caveat =
         if sizes_only { " Its files have the right sizes, and were not read." } else { "" };
@@ -40,10 +40,10 @@ pub fn run(CheckBackupCommand { config, bucket, sizes_only }: CheckBackupCommand
     Ok(())
 }
 
-fn describe(flaw: &str, objects: &[Path]) -> String {
-    let named: Vec<_> = objects.iter().take(MOST_NAMED).map(Path::as_ref).collect();
+fn describe(flaw: &str, objects: &[impl Display]) -> String {
+    let named: Vec<_> = objects.iter().map(ToString::to_string).collect();
     match objects.len() {
         0 => String::new(),
-        count => format!("Objects {flaw}: {count}, such as\n{}\n", named.join("\n")),
+        count => format!("Objects {flaw}: {count}\n{}\n", named.join("\n")),
     }
 }
