@@ -33,7 +33,7 @@ pub struct ErasurePlan {
     pub forks: Vec<Relative>,
     /// It may be from a version of Tidewater that kept no lasting record of forks.
     pub forks_may_be_missing: bool,
-    /// The others that have had its name.
+    /// The others that have had its name, without imports and forks that failed.
     pub namesakes: Vec<Relative>,
 }
 
@@ -58,22 +58,29 @@ impl Control {
         self.catalog().write([sql]).await.map(drop)
     }
 
-    /// The forks of a database that were given up. Nobody has had them, and they hold only its rows.
+    /// The copies that were given up and may have a database's rows: its forks, and the imports and forks
+    /// that were to have its name. Nobody has had them.
     pub async fn failed_forks(&self, source: DbId) -> Result<Vec<DbId>> {
         let sql = Sql::new(
-            "SELECT id FROM forks JOIN databases ON id = copy
-             WHERE source = ? AND hidden AND state = 'deleted'",
+            "SELECT id FROM databases WHERE hidden AND state = 'deleted' AND id IN (
+                SELECT copy FROM forks WHERE source = ?1
+                UNION SELECT its.id FROM databases d JOIN databases its ON its.name = d.name
+                WHERE d.id = ?1 AND its.id != ?1)",
         );
         self.catalog().read(sql.bind(source), |row| row.get()).await
     }
 
     /// The forks of erased databases that are neither whole nor erased: each one's source, its own id, and
-    /// whether it has been given up.
+    /// whether it has been given up. The copies that failed under a database's name before it count as its forks.
     pub async fn unfinished_forks_of_erased(&self) -> Result<Vec<(DbId, DbId, bool)>> {
         let sql = Sql::new(
             "SELECT source, copy, state = 'deleted'
              FROM erasures CROSS JOIN forks ON source = erasures.db CROSS JOIN databases ON id = copy
-             WHERE hidden AND copy NOT IN (SELECT db FROM erasures)",
+             WHERE hidden AND copy NOT IN (SELECT db FROM erasures)
+             UNION SELECT d.id, its.id, true
+             FROM erasures CROSS JOIN databases d ON d.id = erasures.db
+             CROSS JOIN databases its ON its.name = d.name AND its.id < d.id
+             WHERE its.hidden AND its.state = 'deleted' AND its.id NOT IN (SELECT db FROM erasures)",
         );
         self.catalog().read(sql, |row| (row.get(), row.get(), row.flag())).await
     }
@@ -105,6 +112,8 @@ impl Control {
         );
         let forks_may_be_missing =
             !self.catalog().read(is_older.bind(database.id), |_| ()).await?.is_empty();
+        let failed = self.failed_forks(database.id).await?;
+        namesakes.retain(|it| !failed.contains(&it.id));
         for others in [&mut forks, &mut namesakes] {
             others.retain(|it| !self.net().erased().contains(it.id));
         }
@@ -195,7 +204,7 @@ impl Control {
         })
     }
 
-    /// Those of the databases that have had a name, newest first.
+    /// Those of the databases that have had a name, newest first, and then those of copies that failed.
     pub async fn erasures_of(&self, name: &str) -> Result<Vec<Value>> {
         let is_complete = |erasure: &Value| erasure["complete"] == true;
         let noted = self.noted_erasures_of(name).await?;
@@ -224,9 +233,13 @@ impl Control {
                 SELECT 1 FROM forks JOIN databases made ON made.id = copy
                 JOIN erasures its ON its.db = copy
                 WHERE source = d.id AND made.hidden AND (its.left_lake ISNULL OR its.left_edges ISNULL)
+             ) OR NOT d.hidden AND EXISTS (
+                SELECT 1 FROM databases made JOIN erasures its ON its.db = made.id
+                WHERE made.name = d.name AND made.hidden AND (made.id < d.id OR its.at <= erasures.at)
+                AND (its.left_lake ISNULL OR its.left_edges ISNULL)
              ), waits_for
              FROM databases d JOIN erasures ON erasures.db = d.id LEFT JOIN apps ON apps.id = d.app
-             WHERE d.name = ? ORDER BY d.id DESC",
+             WHERE d.name = ? ORDER BY d.hidden, d.id DESC",
         );
         let within = self.net().config().lake.erase_time();
         let describe = |row: &mut Row| {

@@ -2,8 +2,9 @@
 //! database's pages, so it commits, replicates and moves with them.
 //!
 //! The replies to requests that had idempotency keys, and a mark for each interactive transaction that
-//! committed, are [kept values](crate::kept). The ids of own tables, statistics, and what a recovery notes, are in the
-//! side file: a second SQLite file, which most databases lack. Up to 0.3.1 that had the replies and marks too.
+//! committed, are [kept values](crate::kept). The ids of own tables, statistics, the count of a copy's batches, and
+//! what a recovery notes, are in the side file: a second SQLite file, which most databases lack.
+//! Up to 0.3.1 that had the replies and marks too.
 
 use crate::host::Host;
 use crate::kept::{Kept, Name};
@@ -18,7 +19,9 @@ use std::time::Duration;
 use tidewater_formats::Unreadable;
 use tidewater_formats::stored::{OWN, REPLY};
 use tidewater_model::changes::UsedKey;
-use tidewater_model::sql::{Access, Output, Session, SqlError, SqlRequest, TransactionId};
+use tidewater_model::sql::{
+    Access, Output, Session, SqlError, SqlRequest, TransactionId, batch_key,
+};
 use tidewater_model::updates::Since;
 use tidewater_model::{Code, Epoch, Error, Position, Timestamp, limits};
 
@@ -28,6 +31,8 @@ const RECOVERY_KEY: &[u8] = b"r";
 /// Until it expires, a key that is unknown may be one that a recovery lost.
 const LOST_KEYS_KEY: &[u8] = b"k";
 const STATISTICS_KEY: &[u8] = b"s";
+/// It holds how many batches of an import or a fork have been applied.
+const BATCHES_KEY: &[u8] = b"b";
 /// Marks a transaction that changed nothing, though the request that ended it did.
 const LATER_WRITES: &[u8] = b"l";
 
@@ -102,7 +107,9 @@ impl Side {
             (None, Some(bare)) => look_up(&bare)?,
             (kept, _) => kept,
         };
-        let Some((value, expires)) = kept else { return Ok(None) };
+        let Some((value, expires)) = kept else {
+            return request.batch().map_or(Ok(None), |number| self.recall_batch(host, number));
+        };
         if value.is_empty() {
             let message = "a request with this Idempotency-Key has run already, and doesn't run \
                            again. Its reply was lost with the database's home: read to find out \
@@ -131,6 +138,42 @@ impl Side {
         }))
     }
 
+    /// Lets a batch whose key is unknown run only if it is the next. Its key may have expired, or the
+    /// batches before it may have been lost with disks that were put back.
+    fn recall_batch(&self, host: &Host<'_>, number: u64) -> Result<Option<Done>, Stop> {
+        let counted = self.get(host, BATCHES_KEY)?.map(|(it, _)| postcard::from_bytes::<u64>(&it));
+        let before = number.saturating_sub(1);
+        let is_next = match counted.transpose().map_err(|_| damaged())? {
+            Some(applied) if number <= applied => {
+                let (results, session, commit, rewrite, transaction, repeats) = Default::default();
+                return Ok(Some(Done { results, session, commit, rewrite, transaction, repeats }));
+            }
+            Some(applied) => applied == before,
+            // They are not counted before cluster version 5.
+            None => {
+                let name = key_name(short_hash(batch_key(before).as_bytes()));
+                before == 0 || self.kept(host, &name)?.is_some()
+            }
+        };
+        let lost = "the database's home lacks rows that were sent earlier, so nothing of the copy \
+                    is kept: make it again";
+        if is_next { Ok(None) } else { Err(Code::Conflict.error(lost).into()) }
+    }
+
+    fn count_batch(&self, host: &Host<'_>, number: u64, results: &Results) -> Result<(), Stop> {
+        // Its last step is the `COMMIT`.
+        let has_ended = |result: &Result<_, _>| match result {
+            Ok(Output::Batch(steps)) => matches!(steps.last(), Some(Some(Ok(_)))),
+            _ => false,
+        };
+        match Since::<5, _>::new(host.cluster_version, number) {
+            Some(number) if results.iter().all(has_ended) => {
+                self.put(host, BATCHES_KEY, i64::MAX, &encode(&*number))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn remember(
         &self,
         host: &Host<'_>,
@@ -147,6 +190,9 @@ impl Side {
             && let Some((_, until)) = self.get(host, LOST_KEYS_KEY)?
         {
             return Err(lost_keys(until));
+        }
+        if let Some(number) = request.batch() {
+            self.count_batch(host, number, results)?;
         }
         // The token may come from a node whose clock is ahead, and must still get its own reply.
         let made = Some(host.now().max(request.token_earliest.unwrap_or_default()));

@@ -38,7 +38,25 @@ pub fn check_app(token_app: Option<crate::AppId>, app: Option<crate::AppId>) -> 
     ))
 }
 
+/// How the idempotency key of a batch of an import or a fork begins. Its number follows, from 1.
+const BATCH_KEY: &str = "tidewater load ";
+
+pub fn batch_key(number: u64) -> String {
+    format!("{BATCH_KEY}{number}")
+}
+
+/// What a batch gets that comes after its import or fork has ended.
+pub fn late_batch() -> Error {
+    Code::Conflict.error("the database is complete, and takes no more rows of an import or a fork")
+}
+
 impl SqlRequest {
+    /// Its number, if it is a batch of an import or a fork.
+    pub fn batch(&self) -> Option<u64> {
+        let is_load = matches!(self.access, Access::Load | Access::Fork);
+        self.idempotency_key.as_ref().filter(|_| is_load)?.strip_prefix(BATCH_KEY)?.parse().ok()
+    }
+
     pub fn check_app(&self, app: Option<crate::AppId>) -> crate::Result<()> {
         check_app(self.token_app, app)
     }

@@ -18,7 +18,7 @@ use tidewater_engine::{
 };
 use tidewater_model::home::Refusal;
 use tidewater_model::planted::planted;
-use tidewater_model::sql::SqlRequest;
+use tidewater_model::sql::{SqlRequest, late_batch};
 use tidewater_model::{DbId, Error, Position, Timestamp};
 
 /// Past these, the log or the checkpoints are not keeping up, and writes are shed.
@@ -119,6 +119,9 @@ impl Home<'_> {
         }
         if let Err(error) = request.check_app(identity.app) {
             return self.refuse(call.id, error);
+        }
+        if request.batch().is_some() && !self.is_being_filled(db) {
+            return self.refuse(call.id, late_batch());
         }
         let (app, epoch) = (identity.app, database.position.epoch);
         // It may repeat a commit, whose outcome no move, withdrawal or upgrade has changed since.

@@ -14,8 +14,10 @@
 //!    SQLite, `declared` its other objects as they were published, `reserved` the names that its live
 //!    versions have, `retyped` its tables with retyped columns, and `last` the statements to send after
 //!    the rows.
-//! 2. `POST /v1/history/DB/import/ID?batch=N` takes the next statements, encoded with postcard.
-//! 3. `PUT` to the same path finishes the import, and replies with the database. `DELETE` abandons it.
+//! 2. `POST /v1/history/DB/import/ID?batch=N` takes the next statements, encoded with postcard. The home
+//!    takes batches only in order, from 1, and only until the database is complete.
+//! 3. `PUT` to the same path with `?batches=COUNT` finishes the import, and replies with the database.
+//!    `DELETE` abandons it.
 //!
 //! The calls after the first are safe to repeat, and any lake node takes them.
 
@@ -36,7 +38,7 @@ use tidewater_control::{Body, Control, Described, Reservation, Segments, Wanted}
 use tidewater_engine::App;
 use tidewater_model::home::WholeCopy;
 use tidewater_model::schema::AppVersion;
-use tidewater_model::sql::{Access, SqlRequest, Statement};
+use tidewater_model::sql::{Access, SqlRequest, Statement, batch_key, late_batch};
 use tidewater_model::{Code, DbId, Position, Result, Version, limits};
 use tidewater_schema::counter_names;
 use tidewater_schema::sql::literal;
@@ -63,7 +65,7 @@ pub(super) async fn add_batch(
         commands: chain([bare("BEGIN")].into_iter().chain(statements).chain([bare("COMMIT")])),
         close: true,
         access,
-        idempotency_key: Some(format!("tidewater load {number}")),
+        idempotency_key: Some(batch_key(number)),
         ..SqlRequest::default()
     };
     let deadline = Instant::now() + PATIENCE.0;
@@ -89,13 +91,36 @@ fn logged_rows(shared: &Shared, copy: &Reservation, as_of: Position) -> Result<W
     Ok(WholeCopy { as_of, changes: Default::default(), parts: Vec::new() })
 }
 
+/// Completes a copy that was filled by so many `batches`. Only within [`History::on_thread`].
+fn complete_batches(
+    shared: &Shared,
+    copy: &mut Reservation,
+    batches: Option<u64>,
+) -> Result<Described> {
+    // The home takes an empty batch after the last only if it has them all.
+    let check_has_all = |copy: &mut Reservation| {
+        let Some(last) = batches else { return Ok(()) };
+        match wait(add_batch(copy, Access::Fork, last.saturating_add(1), Vec::new())) {
+            Err(error) if error == late_batch() => Ok(()),
+            checked => checked,
+        }
+    };
+    check_has_all(copy)?;
+    complete(copy, |copy, as_of| {
+        // It is a repeat by now, which vouches for this position and leaves it as it is.
+        check_has_all(copy)?;
+        logged_rows(shared, copy, as_of)
+    })
+}
+
 /// `rows` gives the copy's rows as of a position. Only within [`History::on_thread`].
 fn complete(
     copy: &mut Reservation,
-    mut rows: impl FnMut(&Reservation, Position) -> Result<WholeCopy>,
+    mut rows: impl FnMut(&mut Reservation, Position) -> Result<WholeCopy>,
 ) -> Result<Described> {
     let mut once = || {
-        let whole = rows(copy, wait(copy.position())?)?;
+        let as_of = wait(copy.position())?;
+        let whole = rows(copy, as_of)?;
         wait(copy.complete(whole))
     };
     let mut is_unknown = false;
@@ -188,8 +213,8 @@ pub(super) async fn fork(
                     })
                 }
                 None => {
-                    fill(&file, &made, &mut copy)?;
-                    complete(&mut copy, |copy, as_of| logged_rows(shared, copy, as_of))
+                    let batches = fill(&file, &made, &mut copy)?;
+                    complete_batches(shared, &mut copy, Some(batches))
                 }
             });
         // If this fails too, the database is deleted once its claim runs out.
@@ -203,7 +228,8 @@ pub(super) async fn fork(
     history.on_tool_thread(fork).await.map(Json)
 }
 
-fn fill(file: &OpenFile, made: &OpenFile, copy: &mut Reservation) -> Result<()> {
+/// Returns how many batches it took.
+fn fill(file: &OpenFile, made: &OpenFile, copy: &mut Reservation) -> Result<u64> {
     let mut number = 0;
     let mut batches = Batches::new(|statements| {
         number += 1;
@@ -212,7 +238,8 @@ fn fill(file: &OpenFile, made: &OpenFile, copy: &mut Reservation) -> Result<()> 
     tidewater_transfer::fill(&file.connection, &made.connection, Origin::Stored, &mut |it| {
         batches.push(it)
     })?;
-    batches.flush()
+    batches.flush()?;
+    Ok(number)
 }
 
 /// The imports that this node keeps claimed between their calls, each with the timer that ends that.
@@ -340,13 +367,27 @@ pub(super) async fn add(
     added.map(|()| Json(json!({})))
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Sent {
+    /// The command of 0.5.0 and earlier doesn't say.
+    batches: Option<u64>,
+}
+
 pub(super) async fn finish(
     State(history): State<History>,
     Segments((name, id)): Segments<(String, u64)>,
+    Query(Sent { batches }): Query<Sent>,
 ) -> Result<Json<Described>> {
     let mut copy = history.unpark(&name, DbId(id)).await?;
-    let finish =
-        move |shared: &Shared| complete(&mut copy, |copy, as_of| logged_rows(shared, copy, as_of));
+    let batches = batches.filter(|_| !copy.is_complete());
+    let finish = move |shared: &Shared| match complete_batches(shared, &mut copy, batches) {
+        Err(error) if !may_pass(&error) => {
+            _ = wait(copy.abandon());
+            Err(error)
+        }
+        completed => completed,
+    };
     history.on_thread(finish).await.map(Json)
 }
 

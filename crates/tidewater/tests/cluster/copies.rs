@@ -90,6 +90,32 @@ fn p4_a_copy_enters_at_one_snapshot_and_a_failed_one_never_does() {
 }
 
 #[test]
+fn an_import_that_lacks_a_batch_fails_and_leaves_nothing() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.publish("field", 1, "CREATE TABLE jobs(id)").unwrap();
+    let insert = "INSERT INTO jobs VALUES (1)";
+    let [first, middle, last, none] =
+        ["first", "middle", "last", "none"].map(|db| begin_import(&client, db));
+    for import in [&middle, &last, &none] {
+        assert_eq!(add(&client, import, 1, insert), json!({}));
+    }
+    assert_eq!(add(&client, &first, 2, insert)["code"], "CONFLICT");
+    assert_eq!(add(&client, &middle, 3, insert)["code"], "CONFLICT");
+    let finish = |import: &str, batches: u32| {
+        client.persistently(|it| it.put(&format!("{import}?batches={batches}"), json!({})))
+    };
+    assert!(finish(&last, 2).unwrap_err().message.contains("lacks rows"));
+    for db in ["first", "middle", "last"] {
+        assert_eq!(client.sql(db, "SELECT 1").unwrap_err().code, "NOT_FOUND");
+    }
+    for _ in 0..2 {
+        finish(&none, 1).unwrap();
+    }
+    assert_eq!(client.sql("none", "SELECT id FROM jobs").unwrap(), json!([[1]]));
+}
+
+#[test]
 fn a_copy_that_a_release_overtakes_is_upgraded_once_it_is_whole() {
     let cluster = cluster(1);
     let client = cluster.client();

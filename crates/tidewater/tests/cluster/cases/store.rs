@@ -1,6 +1,7 @@
 //! The cases in `tests/cases/store`.
 
 cases! {
+    leak_failed_import_leaves_its_rows_in_the_bucket_past_the_databases_erasure,
     loss_lease_renewal_deletes_a_teams_own_objects,
     stop_damaged_fresh_file_stops_all_iceberg_loads,
     stop_iceberg_refuses_a_kept_snapshot_until_the_reseed,
