@@ -24,6 +24,8 @@ pub struct Layout {
     pub jurisdictions: Jurisdictions,
     /// For each group that is not settled, its members and those that have yet to leave.
     pub holders: BTreeMap<GroupId, Vec<NodeId>>,
+    /// For each group that is settled, the same as of its last change.
+    pub former_holders: BTreeMap<GroupId, Vec<NodeId>>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -239,7 +241,7 @@ impl Control {
             "SELECT name, state, targets, started, moved, moved_bytes FROM regions",
             "SELECT config, state FROM nodes",
             "SELECT id, region, members, state, settled, written_off NOTNULL,
-                coalesce(iif(settled, NULL, holders), 'null')
+                coalesce(holders, 'null')
              FROM groups WHERE state != 'retired'",
             "SELECT max(id) FROM groups",
             "SELECT name, regions FROM jurisdictions",
@@ -262,7 +264,9 @@ impl Control {
             let group =
                 GroupEntry { route: route_in(&mut row), state: row.get(), settled: row.flag() };
             layout.written_off.extend(row.flag().then_some(group.route.group));
-            layout.holders.extend(row.json::<Option<_>>().map(|it| (group.route.group, it)));
+            let holders =
+                if group.settled { &mut layout.former_holders } else { &mut layout.holders };
+            holders.extend(row.json::<Option<_>>().map(|it| (group.route.group, it)));
             self.router().learn(&group.route);
             self.0.regions.lock().insert(group.route.group, group.route.region.clone());
             layout.groups.insert(group.route.group, group);

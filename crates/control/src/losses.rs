@@ -125,7 +125,18 @@ impl Control {
         ));
         let chosen =
             self.catalog().read(chosen.bind(lost).bind(json(&dealt)), |row| (row.get(), row.get()));
-        Ok(chosen.await?.into_iter().collect())
+        let chosen = BTreeMap::from_iter(chosen.await?);
+        // An earlier call may have begun to rebuild them there, so they can't be given another group.
+        for group in chosen.values().filter_map(|id| layout.groups.get(id)) {
+            let region = &group.route.region;
+            layout.jurisdictions.check_allow(home, region).map_err(|error| {
+                Code::Conflict.error(format!(
+                    "{error}, but this write-off had chosen it before. Lift the jurisdiction until \
+                     the write-off has ended, and then move the databases back inside"
+                ))
+            })?;
+        }
+        Ok(chosen)
     }
 
     /// The copy of a database in the latest written-off group that answers and has one of that name.

@@ -85,6 +85,10 @@ impl Control {
         target: &GroupRoute,
         movers: &[Mover],
     ) -> Result<Vec<Error>> {
+        // The caller's choice may be from before a jurisdiction was added.
+        if source.region != target.region {
+            self.jurisdictions().await?.check_allow(&source.region, &target.region)?;
+        }
         let rows = json(&Vec::from_iter(movers.iter().map(|it| (it.db, it.epoch, it.bytes))));
         // A row of another source stays: that source may still be waiting for this target's word.
         let note = Sql::new(
@@ -108,7 +112,7 @@ impl Control {
             return Ok(errors);
         }
         let ended = tokio::select! {
-            ended = self.carry_out(source, target, &movers) => ended,
+            ended = self.carry_out(source, target, &movers, true) => ended,
             never = self.keep_fresh(&rows, source.group, target.group) => match never {},
         };
         let Ended { failures, unshared } = ended.map_err(|error| {
@@ -137,13 +141,17 @@ impl Control {
         }
     }
 
+    /// Unless it `may_start`, it only awaits the moves that the source is still making.
     async fn carry_out(
         &self,
         source: &GroupRoute,
         target: &GroupRoute,
         movers: &[Mover],
+        may_start: bool,
     ) -> Result<Ended> {
-        let databases = movers.iter().map(|mover| (mover.db, mover.epoch)).collect();
+        // A source starts no move that was asked for in an earlier epoch, and the first is 1.
+        let asked_in = |mover: &Mover| if may_start { mover.epoch } else { Epoch(0) };
+        let databases = movers.iter().map(|mover| (mover.db, asked_in(mover))).collect();
         let call = GroupCall::Move { databases, target: target.clone() };
         let (GroupReply::Moved(outcomes), _) =
             self.router().call_group(source.group, call, Timeouts::COPY).await?
@@ -231,7 +239,9 @@ impl Control {
         if movers.is_empty() {
             return Ok(());
         }
-        let mut failures = self.carry_out(&source, &target, &movers).await?.failures.into_iter();
+        let may_start = self.jurisdictions().await?.allow(&source.region, &target.region);
+        let ended = self.carry_out(&source, &target, &movers, may_start).await?;
+        let mut failures = ended.failures.into_iter();
         failures.find(|(_, it)| it.code == Code::OutcomeUnknown).map_or(Ok(()), |(_, it)| Err(it))
     }
 

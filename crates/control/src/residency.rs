@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use tidewater_catalog::{Sql, json};
 use tidewater_model::config::NodeConfig;
 use tidewater_model::home::GroupRoute;
+use tidewater_model::jurisdictions::Jurisdictions;
 use tidewater_model::{Code, DbId, Epoch, Result};
 
 /// [`Layout::outsiders`] is empty, as a condition on `groups`, for a write that reads no layout first.
@@ -128,19 +129,41 @@ pub fn last_homes<'a>(
     listed.into_iter().chain([seen]).filter(move |it| it.1 == last).map(|it| it.0)
 }
 
+impl Layout {
+    /// Whether a region keeps its jurisdiction although the file has dropped it, as a file must once the
+    /// region's machines are unlisted. A lost one has yet to be written off, and an emptied one is still
+    /// the last home of its deleted databases.
+    fn stays_bound(&self, region: &str, file: &Jurisdictions) -> bool {
+        let mut groups = self.groups_in(region).peekable();
+        let is_in_use = self.is_open(region) && self.active_edges().any(|it| it.region == region);
+        groups.peek().is_none() && !is_in_use && file.of(region).is_none()
+            || groups.any(|group| self.are_mostly_dead(&group.route.members))
+    }
+
+    /// What a node's file says, and the regions that stay bound.
+    fn jurisdictions_due(&self, file: &Jurisdictions) -> Jurisdictions {
+        Jurisdictions(BTreeSet::from_iter(file.0.iter().map(|(name, listed)| {
+            // It may have been renamed.
+            let before = self.jurisdictions.0.iter().filter(|(former, regions)| {
+                former == name
+                    || !regions.is_disjoint(listed) && file.0.iter().all(|it| it.0 != *former)
+            });
+            let kept = before.flat_map(|it| &it.1).filter(|it| self.stays_bound(it, file));
+            (name.clone(), listed.iter().chain(kept).cloned().collect())
+        })))
+    }
+}
+
 impl Control {
+    pub(crate) async fn jurisdictions(&self) -> Result<Jurisdictions> {
+        let sql = Sql::new("SELECT name, regions FROM jurisdictions");
+        let rows = self.catalog().read(sql, |row| (row.get(), row.json())).await?;
+        Ok(Jurisdictions(rows.into_iter().collect()))
+    }
+
     /// The driver's step. A jurisdiction binds once any file has it, and until all are known to lack it.
     pub(crate) async fn record_jurisdictions(&self, layout: &mut Layout) -> Result<()> {
-        let mut due = self.net().config().jurisdictions.clone();
-        // A lost region that is out of the file stays bound until its groups have been written off.
-        let is_lost = |region: &&String| {
-            layout.groups_in(region).any(|group| layout.are_mostly_dead(&group.route.members))
-        };
-        due.0 = BTreeSet::from_iter(due.0.into_iter().map(|(name, mut regions)| {
-            let before = layout.jurisdictions.0.iter().filter(|it| it.0 == name);
-            regions.extend(before.flat_map(|it| &it.1).filter(is_lost).cloned());
-            (name, regions)
-        }));
+        let mut due = layout.jurisdictions_due(&self.net().config().jurisdictions);
         if !self.net().has_heard_all_settings() {
             due = due.and(&layout.jurisdictions);
         }

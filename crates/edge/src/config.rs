@@ -2,6 +2,7 @@
 
 use crate::OverloadLimits;
 use std::time::Duration;
+use tidewater_model::jurisdictions::Jurisdictions;
 use tidewater_model::{NodeId, limits};
 
 #[derive(Clone, Debug)]
@@ -13,6 +14,7 @@ pub struct Config {
     pub loops: usize,
     /// The lake nodes to ask who ingests what.
     pub lakes: Vec<NodeId>,
+    pub jurisdictions: Jurisdictions,
     /// The cap on records that the lake has not confirmed.
     pub buffer_bytes: u64,
     pub page_cache_bytes: u64,
@@ -61,6 +63,7 @@ impl Config {
             region: region.into(),
             loops: 1,
             lakes: Vec::new(),
+            jurisdictions: Jurisdictions::default(),
             buffer_bytes: 1 << 30,
             page_cache_bytes: 1 << 30,
             idempotency_key_life: limits::IDEMPOTENCY_KEY_LIFE,

@@ -29,6 +29,7 @@ use std::collections::BTreeMap;
 use std::{io, sync::Arc, time::Duration};
 use tidewater_engine::Engine;
 use tidewater_model::home::{Electorates, GroupCall, GroupView, LocalGroups, NodeCall, NodeStatus};
+use tidewater_model::jurisdictions::Jurisdictions;
 use tidewater_model::lineage::Rift;
 use tidewater_model::memory::MEMORY;
 use tidewater_model::shipping::Receipt;
@@ -157,6 +158,7 @@ impl Core {
         }
         for core in &mut cores {
             core.env.doubting_folder.set(1);
+            core.note_left_in_log();
             core.handle_events();
             // No loop admits a write before all have counted what they hold.
             core.count_buffered();
@@ -180,6 +182,13 @@ impl Core {
 
     pub fn set_lakes(&mut self, lakes: Vec<NodeId>) {
         self.env.config.lakes = lakes;
+    }
+
+    pub fn set_jurisdictions(&mut self, jurisdictions: &Jurisdictions) {
+        if self.env.config.jurisdictions != *jurisdictions {
+            self.env.config.jurisdictions = jurisdictions.clone();
+            self.groups.values_mut().for_each(|group| group.replica.departures.note_change());
+        }
     }
 
     /// Sets the time. Call it before each burst of input.

@@ -42,6 +42,7 @@ pub struct Replica {
     pub buffer: Buffer,
     pub saving: Saving,
     pub purge: crate::purge::Progress,
+    pub departures: crate::purge::Departures,
     pub census: Census,
     /// Each database by the hash of its name.
     names: BTreeSet<(u32, DbId)>,
@@ -87,6 +88,7 @@ impl Replica {
             incarnation: IncarnationId::default(),
             saving,
             purge: Default::default(),
+            departures: Default::default(),
             term_ends,
             state,
             pages,
@@ -470,6 +472,7 @@ impl Replica {
         self.state.trash.push(database.stored.file(db));
         self.pages.forget(database.stored.file(db));
         self.departed.push(db);
+        self.departures.note_change();
     }
 
     pub fn discard_arriving(&mut self, db: DbId) {

@@ -230,7 +230,7 @@ impl Group {
 impl Replica {
     fn freeze(&mut self, base: Base, ledger: Ledger, allowance: Allowance) {
         let trash = std::mem::take(&mut self.state.trash);
-        let has_cleaning = self.saving.cleaning_bytes > 0 || self.purge.is_emptying();
+        let has_cleaning = self.saving.cleaning_bytes > 0 || self.is_emptying();
         let is_idle = self.pages.is_clean()
             && trash.is_empty()
             && !has_cleaning

@@ -223,6 +223,7 @@ impl Home<'_> {
         }
         for target in moves.links.keys().copied().collect::<Vec<_>>() {
             self.resend(target);
+            self.keep_inside(target);
         }
     }
 

@@ -343,6 +343,20 @@ impl Home<'_> {
         leaving.callers.into_iter().for_each(|id| self.report(id, Some((db, result.clone()))));
     }
 
+    /// Ends the moves to a target that a new jurisdiction has put out of bounds, unless they are sealed.
+    pub(super) fn keep_inside(&mut self, target: GroupId) {
+        let (moves, home) = (&self.leader.moves, self.replica.state.region.as_deref());
+        let to = &moves.links[&target].route.region;
+        let Some(Err(error)) = home.map(|it| self.env.config.jurisdictions.check_allow(it, to))
+        else {
+            return;
+        };
+        let bound = moves.leaving.iter().filter(|(_, it)| it.target == target && !it.is_sealed());
+        for db in Vec::from_iter(bound.map(|(db, _)| *db)) {
+            self.fail_move(db, error.clone());
+        }
+    }
+
     /// Gives up on a target that has gone silent, as far as that is safe.
     pub(super) fn abandon(&mut self, target: GroupId) {
         self.link(target).is_unreachable = true;

@@ -10,18 +10,22 @@
 //!
 //! Only its end is stored. A purge that a restart has cut short begins again.
 //!
-//! The log alone is also purged when the edge leaves a group of another region.
+//! The log alone is also purged when the edge leaves a group of another region. One replica and the log
+//! are, after [departures] into a jurisdiction.
 
 mod board;
+mod departures;
 mod replica;
 mod set_aside;
 
+pub use departures::Departures;
 pub use replica::Progress;
 
 use crate::core::Core;
 use crate::env::JobKind;
+use crate::group::Group;
 use board::Board;
-use std::{io, time::Duration};
+use std::{collections::BTreeSet, io, time::Duration};
 use tidewater_model::erasure::{Purge, Purged, Residue, Wave};
 use tidewater_model::updates::Since;
 use tidewater_model::{DbId, GroupId, SnapshotId};
@@ -130,7 +134,15 @@ impl Core {
     pub(crate) fn residue(&self) -> Option<Since<3, Residue>> {
         let Purging { ref board, started_empty, ref logged, .. } = self.purging;
         let purged_to = Some(board.finished()).filter(|it| !started_empty || it.0 > 0);
-        Some(Since::always(Residue { purged_to, logged: logged.clone() }))
+        let departed_to = self.groups.values().flat_map(|it| it.replica.departures.unpurged());
+        let logged = BTreeSet::from_iter(logged.iter().chain(departed_to).copied());
+        Some(Since::always(Residue { purged_to, logged: Vec::from_iter(logged) }))
+    }
+
+    /// Comes at the start, once the log has been condemned for them.
+    pub(crate) fn note_left_in_log(&mut self) {
+        let left = self.env.raft.left_in_log().iter();
+        self.purging.logged.extend(left.filter(|id| **id != GroupId::CATALOG));
     }
 
     /// Comes before a group is closed. If it is another region's, this edge may be outside its jurisdiction.
@@ -141,14 +153,24 @@ impl Core {
             self.purging.logged.retain(|it| *it != id);
             self.purging.logged.push(id);
         }
+        // Its files go with it, but the log may still have the databases that it gave to a jurisdiction.
+        let group = self.groups.get(&id);
+        let abroad = group.map(|it| it.replica.closed_targets(&self.env)).unwrap_or_default();
+        if !abroad.is_empty() {
+            self.env.raft.condemn_log();
+            self.purging.logged.extend(abroad);
+        }
     }
 
     pub(crate) fn tend_purge(&mut self) {
         if self.env.raft.is_log_purged() {
             self.purging.logged.clear();
         }
+        self.groups.values_mut().for_each(|group| group.tend_departures(&mut self.env));
+        let has_logged = !self.purging.logged.is_empty()
+            || self.groups.values().any(|it| it.replica.departures.awaits_log());
         let (me, board) = (self.env.raft.loop_id(), &self.purging.board);
-        board.show(me, |it| it.has_logged = !self.purging.logged.is_empty());
+        board.show(me, |it| it.has_logged = has_logged);
         let Some(order) = &self.purging.order else { return };
         let key = Some((order.batch, order.wave));
         if matches!(self.purging.stage, Stage::Replicas | Stage::Log) {
@@ -222,13 +244,20 @@ impl Core {
                 raft.trimmed(id).checkpointed < last && last <= applied
             })
         };
-        if self.purging.board.any(|it| it.has_logged) && does_log_wait() {
+        let awaits =
+            |it: &Group| it.replica.departures.progress.awaits_checkpoint(&self.env, it.replica.id);
+        if self.purging.board.any(|it| it.has_logged) && does_log_wait()
+            || self.groups.values().any(awaits)
+        {
             return Some(URGENT_CHECKPOINTS);
         }
         let order = self.purging.order.as_ref()?;
         // Whichever loop has condemned a segment, all that have entries in it must checkpoint.
         let is_awaited = self.purging.stage == Stage::Replicas
-            && self.groups.values().any(|it| it.purge_awaits_checkpoint(&self.env))
+            && self
+                .groups
+                .values()
+                .any(|it| it.replica.purge.awaits_checkpoint(&self.env, it.replica.id))
             || self.purging.board.any(|it| it.awaits_log) && does_log_wait();
         let paced = self.env.config.checkpoint_every / 3;
         is_awaited.then_some(if order.is_urgent { URGENT_CHECKPOINTS } else { paced })

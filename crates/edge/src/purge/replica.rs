@@ -12,6 +12,9 @@ use tidewater_replication::{Disk, Index};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
+/// Picks a replica's purge for erasures, or that for departures. They may overlap.
+type Which = fn(&mut Replica) -> &mut Progress;
+
 #[derive(Default)]
 pub struct Progress {
     batch: SnapshotId,
@@ -40,6 +43,10 @@ enum Stage {
 }
 
 impl Replica {
+    pub fn is_emptying(&self) -> bool {
+        self.purge.is_emptying() || self.departures.progress.is_emptying()
+    }
+
     pub(super) fn holds(&self, db: DbId) -> bool {
         self.state.stored(db).is_some() || self.buffer.bytes_of(db) > 0
     }
@@ -59,25 +66,30 @@ impl Group {
             self.replica.purge = Progress { batch: order.batch, ..Progress::default() };
         }
         let replica = &mut self.replica;
-        if matches!(replica.purge.stage, Stage::Holding)
+        if replica.purge.is_holding()
             && (env.raft.is_written_off(replica.id)
                 || planted("purge-before-the-delete")
                 || replica.is_past(order) && !order.databases.iter().any(|db| replica.holds(*db)))
         {
-            (replica.purge.settled_at, replica.purge.stage) =
-                (replica.applied, Stage::Checkpointing);
+            replica.purge.settle(replica.applied);
         }
-        let (trimmed, Progress { settled_at, stage, .. }) =
-            (env.raft.trimmed(replica.id), &mut replica.purge);
+        let Progress { settled_at, ref stage, .. } = replica.purge;
+        if matches!(stage, Stage::Checkpointing) && order.wave == Wave::Settle {
+            return env.raft.trimmed(replica.id).dropped >= settled_at;
+        }
+        self.rewrite_files(env, |replica| &mut replica.purge)
+    }
+
+    /// Takes a purge that has settled through its other stages, and says whether it is done.
+    pub(super) fn rewrite_files(&mut self, env: &mut Env, which: Which) -> bool {
+        let (id, replica) = (self.replica.id, &mut self.replica);
+        let (trimmed, Progress { settled_at, stage, .. }) = (env.raft.trimmed(id), which(replica));
         match stage {
-            Stage::Checkpointing if order.wave == Wave::Settle => {
-                return trimmed.dropped >= *settled_at;
-            }
             Stage::Emptied => return trimmed.dropped >= *settled_at,
             Stage::Checkpointing if trimmed.checkpointed >= *settled_at => {
-                let (id, packs) = (replica.id, replica.pages.packs.clone());
+                let packs = replica.pages.packs.clone();
                 replica.saving.condemn_ledger();
-                self.look(env, move |disk| condemn(disk, id, &packs));
+                self.look(env, which, move |disk| condemn(disk, id, &packs));
             }
             Stage::Emptying { condemned, looked } if env.since(*looked) >= LOOK_EVERY => {
                 // A copy on its way may have linked the packs before they went.
@@ -85,7 +97,7 @@ impl Group {
                     *stage = Stage::Emptied;
                 } else {
                     let condemned = std::mem::take(condemned);
-                    self.look(env, move |disk| still_there(disk, condemned));
+                    self.look(env, which, move |disk| still_there(disk, condemned));
                 }
             }
             _ => {}
@@ -97,38 +109,32 @@ impl Group {
     fn look(
         &mut self,
         env: &mut Env,
+        which: Which,
         find: impl FnOnce(&dyn Disk) -> io::Result<Vec<String>> + Send + 'static,
     ) {
-        let batch = self.replica.purge.batch;
-        self.replica.purge.stage = Stage::Looking;
+        let batch = which(&mut self.replica).batch;
+        which(&mut self.replica).stage = Stage::Looking;
         env.spawn_for(self.key(), JobKind::Files, find, move |group, env, found| {
-            if group.replica.purge.batch == batch {
+            let (id, replica) = (group.replica.id, &mut group.replica);
+            if which(replica).batch == batch {
                 let failure = found.as_ref().err().map(io::Error::to_string);
                 if let Some(error) = &failure
-                    && failure != group.replica.purge.failure
+                    && failure != which(replica).failure
                 {
-                    tracing::warn!(group = %group.replica.id, error, "a purge will be tried again");
+                    tracing::warn!(group = %id, error, "a purge will be tried again");
                 }
-                group.replica.purge.failure = failure;
+                which(replica).failure = failure;
                 // A checkpoint that was under way may have put a new one among the condemned files.
-                let ledger = group.replica.saving.ledger().map(|ledger| ledger.name());
+                let ledger = replica.saving.ledger().map(|ledger| ledger.name());
                 if ledger.is_some_and(|name| found.iter().flatten().any(|it| it.ends_with(&name))) {
-                    group.replica.saving.condemn_ledger();
+                    replica.saving.condemn_ledger();
                 }
-                group.replica.purge.stage = match found {
+                which(replica).stage = match found {
                     Ok(condemned) => Stage::Emptying { condemned, looked: env.now.steady },
                     Err(_) => Stage::Checkpointing,
                 };
             }
         });
-    }
-
-    pub(super) fn purge_awaits_checkpoint(&self, env: &Env) -> bool {
-        let Progress { settled_at, stage, .. } = &self.replica.purge;
-        match stage {
-            Stage::Checkpointing => env.raft.trimmed(self.replica.id).checkpointed < *settled_at,
-            _ => self.replica.purge.is_emptying(),
-        }
     }
 
     pub(super) fn purge_waits_for(&self, env: &Env) -> Option<String> {
@@ -158,11 +164,27 @@ impl Group {
 }
 
 impl Progress {
+    pub(super) fn is_holding(&self) -> bool {
+        matches!(self.stage, Stage::Holding)
+    }
+
+    /// From this entry on, neither the log nor the buffer has anything of the databases.
+    pub(super) fn settle(&mut self, at: Index) {
+        (self.settled_at, self.stage) = (at, Stage::Checkpointing);
+    }
+
+    pub(super) fn awaits_checkpoint(&self, env: &Env, group: GroupId) -> bool {
+        match self.stage {
+            Stage::Checkpointing => env.raft.trimmed(group).checkpointed < self.settled_at,
+            _ => self.is_emptying(),
+        }
+    }
+
     pub(super) fn is_over(&self, batch: SnapshotId) -> bool {
         self.batch == batch && matches!(self.stage, Stage::Emptied)
     }
 
-    pub fn is_emptying(&self) -> bool {
+    fn is_emptying(&self) -> bool {
         match &self.stage {
             Stage::Emptying { condemned, .. } => !condemned.is_empty(),
             stage => matches!(stage, Stage::Looking),

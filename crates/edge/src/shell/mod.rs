@@ -261,6 +261,7 @@ fn config(net: &Net) -> io::Result<Config> {
     let mut config = Config {
         loops: cluster.edge.threads.map_or(cores, usize::from).clamp(1, MOST_LOOPS),
         lakes: lakes(net),
+        jurisdictions: cluster.jurisdictions.clone(),
         catalog_wait: CATALOG_WAIT,
         lease: Some(cluster.lease),
         buffer_bytes: cluster.edge.buffer.as_u64(),

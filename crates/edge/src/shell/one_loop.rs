@@ -111,6 +111,7 @@ impl Loop {
         self.is_in_burst = true;
         if self.looks.is_some() {
             self.core.set_lakes(lakes(&outside.net));
+            self.core.set_jurisdictions(&outside.net.config().jurisdictions);
             self.core.set_cluster_time(outside.net.cluster_time());
         }
         self.core.set_boot_clock_ahead_by(time.boot_clock_ahead_by);

@@ -1,6 +1,7 @@
 //! Set pieces for whole edges on simulated disks, each steered into one situation.
 
 mod backlog;
+mod batches;
 mod buffer;
 mod cold_data;
 mod cold_reads;
@@ -26,6 +27,7 @@ mod packs;
 mod planted;
 mod previews;
 mod reseeds;
+mod residency;
 mod restarts;
 mod serving;
 mod stops;

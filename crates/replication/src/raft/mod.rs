@@ -36,6 +36,8 @@ pub struct Raft {
     groups: BTreeMap<GroupId, Slot>,
     /// The groups that this node was removed from, each with the membership that left it out.
     left: BTreeMap<GroupId, Base>,
+    /// Those of them whose entries were in the log's files at the start.
+    left_in_log: Vec<GroupId>,
     /// When each member last spoke from a history that disputes the one that this node has left.
     rivals_of_left: BTreeMap<(GroupId, NodeId), Duration>,
     log: SharedLog,
@@ -104,6 +106,7 @@ impl Raft {
             disk: disk.clone(),
             groups: BTreeMap::new(),
             left: BTreeMap::new(),
+            left_in_log: Vec::new(),
             log: log.clone(),
             unlogged: Vec::new(),
             added: Default::default(),
@@ -127,7 +130,9 @@ impl Raft {
             raft.insert(group, state.founders);
         }
         for (group, base) in recovered.left {
-            rafts[deal.deal(group, None)].left.insert(group, base);
+            let raft = &mut rafts[deal.deal(group, None)];
+            raft.left.insert(group, base);
+            raft.left_in_log.extend(recovered.in_files.get(&group));
         }
         for group in bases.into_keys() {
             let raft = &mut rafts[deal.deal(group, None)];

@@ -25,6 +25,11 @@ impl Raft {
         self.is_log_due = true;
     }
 
+    /// The groups that this loop had left at the start, and whose entries were still in the log's files.
+    pub fn left_in_log(&self) -> &[GroupId] {
+        &self.left_in_log
+    }
+
     /// Whether every condemned file is gone, even after a crash.
     pub fn is_log_purged(&self) -> bool {
         self.log.lock().journal.is_purged()

@@ -25,6 +25,8 @@ pub(crate) struct Recovered {
     pub groups: BTreeMap<GroupId, RecoveredGroup>,
     pub left: BTreeMap<GroupId, Base>,
     pub dead: BTreeSet<NodeId>,
+    /// The groups that have entries in the files, needed or not.
+    pub in_files: BTreeSet<GroupId>,
     segments: VecDeque<Segment>,
 }
 
@@ -69,6 +71,7 @@ pub(crate) fn recover(
         recovered.groups.entry(group).or_default();
     }
     for segment in &mut recovered.segments {
+        recovered.in_files.extend(segment.last.keys());
         segment.last.retain(|group, _| recovered.groups.contains_key(group));
     }
     let mut journal = Journal::new(std::mem::take(&mut recovered.segments));

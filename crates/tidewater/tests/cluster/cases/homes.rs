@@ -1,7 +1,8 @@
 //! The cases in `tests/cases/homes`.
 
 cases! {
-    wrong_cancelled_write_commits_after_the_read_that_its_error_advises,
+    leak_deleted_database_is_forked_out_of_its_jurisdiction_once_its_region_is_retired,
+    leak_region_keeps_the_rows_of_a_database_that_moved_into_a_jurisdiction,
     loss_mixed_transactions_differ_from_their_replay,
     loss_whole_leftover_of_alembic_lets_a_parent_be_dropped,
     loss_write_after_a_read_only_transaction_brings_old_pages_back,
@@ -13,6 +14,7 @@ cases! {
     promise_slow_read_that_looks_like_a_write_waits_for_a_transaction,
     promise_statement_after_a_read_only_transaction_is_refused fails with "the three statements got",
     stop_chained_transactions_shut_out_other_writers,
+    wrong_cancelled_write_commits_after_the_read_that_its_error_advises,
     wrong_chained_batch_skips_its_second_half_with_no_error,
     wrong_chained_commit_is_given_another_writers_position,
     wrong_keyed_commit_that_was_applied_gets_conflict_when_repeated,
