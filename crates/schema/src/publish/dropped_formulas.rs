@@ -3,8 +3,8 @@
 use crate::names::INTERNAL;
 use crate::sql::json_reads::guarded;
 
-/// The template of a formula that reads NULL from each column which should hold JSON, and doesn't.
+/// The template of a formula that reads NULL from each value which should be JSON, and isn't.
 pub fn lenient(formula: &str) -> String {
     // With these flags it takes all that the functions do: JSON5 and JSONB.
-    guarded(formula, |name| name.starts_with(INTERNAL), |column| format!("json_valid({column}, 6)"))
+    guarded(formula, |name| name.starts_with(INTERNAL), |value| format!("json_valid({value}, 6)"))
 }
