@@ -23,6 +23,7 @@ use tidewater_model::{DbId, GroupId, NodeId};
 
 /// The promised bound on lag.
 const LAG_SECONDS: f64 = 30.0;
+const SHORTEST_ERASURE: std::time::Duration = std::time::Duration::from_secs(300);
 const LOW_DISK: ByteSize = ByteSize::gib(1);
 
 #[derive(Debug, PartialEq, Serialize)]
@@ -460,6 +461,12 @@ impl Findings<'_> {
             self.checkups.iter().filter_map(|(id, it)| Some((*id, it.profile.as_ref()?)));
         for (what, remedy) in settings::remarks(&profiles.collect()) {
             self.warnings.push(Problem { what, remedy: remedy.into() });
+        }
+        if self.config.lake.erase_time() < SHORTEST_ERASURE {
+            self.warnings.push(Problem {
+                what: "`lake.erase_seconds` is shorter than an erasure may take".into(),
+                remedy: format!("raise it to at least {}", SHORTEST_ERASURE.as_secs()),
+            });
         }
     }
 

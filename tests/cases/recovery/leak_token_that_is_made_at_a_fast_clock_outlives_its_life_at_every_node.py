@@ -4,6 +4,9 @@ This breaks A4, that tokens expire, and the guarantee that a wrong clock is corr
 `check_expiry`: the nodes that take the token have right clocks, and the wrong one may be long mended. With a slow clock
 the new token has expired already (A2). `NewToken::scope_and_date` in crates/gateway/src/tokens.rs dates all but a
 database's tokens by `Timestamp::now()`, and not by the cluster's time. With `--control` the edge's clock is right.
+
+The cause that is given here is that of 0.5.0, and has been mended. See
+journal/bugs/wrong-clock-misjudges-tokens.md.
 """
 
 import sys

@@ -8,6 +8,9 @@ Cause: `WriteOff::deal` in crates/history/src/routes/write_off.rs prefers the ca
 compare epochs with `last_homes`, as forks and reseeds do.
 
 With --control the move ends before sa-east dies.
+
+The cause that is given here is that of 0.5.0, and has been mended. See
+journal/bugs/write-off-mishandles-a-second-lost-region.md.
 """
 
 import time

@@ -9,6 +9,9 @@ Cause: `post_to_the_end` in crates/cli/src/cluster.rs repeats the call with `"ye
 `close_lost_groups` in crates/control/src/write_off.rs takes whichever are lost by then. `--switched-off` is limited in this way.
 
 With --control us-west is lost only after the first command has ended, and is recovered.
+
+The cause that is given here is that of 0.5.0, and has been mended. See
+journal/bugs/write-off-mishandles-a-second-lost-region.md.
 """
 
 import subprocess

@@ -151,7 +151,16 @@ fn in_lake(shared: &Shared, info: &DatabaseInfo) -> Result<Database> {
     let read = || wait(shared.lake.database(info.db, at));
     let is_late = |found: &Result<_>| found.as_ref().is_err_and(|it| it.code == Code::NotYet);
     let found = (1..WAITS_FOR_THE_LAKE).map(|_| read()).find(|found| !is_late(found));
-    let found = found.unwrap_or_else(read)?;
+    let found = match found.unwrap_or_else(read) {
+        // Retention may have passed that record, but never a database's live rows.
+        Err(error) if error.code == Code::PastRetention => {
+            let newest = wait(shared.lake.database(info.db, None))?;
+            let has_moved_on =
+                || Code::Conflict.error(format!("{} was written meanwhile", info.name));
+            Some(newest.filter(|it| it.position() == info.position).ok_or_else(has_moved_on)?)
+        }
+        found => found?,
+    };
     found.filter(|it| (it.position(), it.version) == (info.position, info.version)).ok_or_else(
         || {
             Code::Unavailable.error(format!(
