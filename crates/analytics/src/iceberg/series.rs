@@ -106,6 +106,11 @@ pub struct Load {
 }
 
 impl Catalog {
+    /// The cluster's time, since other nodes read a series' times.
+    pub fn now(&self) -> Timestamp {
+        self.engine.reader().lake.now()
+    }
+
     /// The app as a load of `table` should see it. `newest` has that table. A load that mayn't
     /// wait stays in its series. So does one whose table is newer, which is refused: the statement
     /// may have loaded others already. The client's pause ended when it `asked`, however long the
@@ -125,7 +130,7 @@ impl Catalog {
         let (snapshot, mut waits) = (newest.view.cut.snapshot, 0);
         for _ in 0..TRIES {
             let ((series, mode), now) =
-                (notes::read::<Series>(&**self.store(), &path).await?, Timestamp::now());
+                (notes::read::<Series>(&**self.store(), &path).await?, self.now());
             let last = series.clone();
             let mut series = series.filter(|it| !it.has_paused(asked));
             match &mut series {
@@ -137,7 +142,7 @@ impl Catalog {
                     if may_wait && series.is_repeated_by(table, now) && waits < MOST_WAITS =>
                 {
                     tokio::time::sleep(PAUSE).await;
-                    (waits, asked) = (waits + 1, Timestamp::now());
+                    (waits, asked) = (waits + 1, self.now());
                     continue;
                 }
                 _ => {}
@@ -202,10 +207,10 @@ impl Catalog {
             outcome = work => outcome,
             failure = beating => return failure,
         };
-        if Timestamp::now().since(load.noted) > PAUSE / 8 {
+        if self.now().since(load.noted) > PAUSE / 8 {
             // A put that stalls leaves a time that is already old.
             let noted = self.prolong(load).await?;
-            if Timestamp::now().since(noted) > PAUSE / 3 {
+            if self.now().since(noted) > PAUSE / 3 {
                 self.prolong(load).await?;
             }
         }
@@ -215,7 +220,7 @@ impl Catalog {
     /// Gives the time that it noted.
     async fn prolong(&self, load: &Load) -> Result<Timestamp> {
         let (series, mode) = notes::read::<Series>(&**self.store(), &load.path).await?;
-        let now = Timestamp::now();
+        let now = self.now();
         if let Some(series) = series {
             let series = series.with_load(load.table, now);
             notes::write(&**self.store(), &load.path, &series, mode).await?;

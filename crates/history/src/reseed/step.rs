@@ -106,3 +106,15 @@ pub(super) fn as_reported(mut steps: Vec<Step>) -> Vec<Step> {
     steps.retain(|it| it.action != Action::Delete || deleted.insert((it.id, it.group)));
     steps
 }
+
+#[test]
+fn consent_covers_only_the_databases_that_it_names() {
+    let step = |id, discards_writes| Step {
+        discards_writes,
+        ..Step::new((DbId(id), "acme"), GroupId(2), Action::Delete)
+    };
+    let (named, steps) =
+        (Consent::Only([DbId(7)].into()), [step(7, true), step(8, true), step(8, false)]);
+    assert_eq!(steps.each_ref().map(|it| named.covers(it)), [true, false, true]);
+    assert!(steps.iter().all(|it| Consent::Any.covers(it)));
+}

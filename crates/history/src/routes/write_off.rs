@@ -29,6 +29,7 @@ use tidewater_model::lease::{in_words, wait_after_fence};
 use tidewater_model::record::Event;
 use tidewater_model::shipping::GroupNews;
 use tidewater_model::{Code, DbId, Error, GroupId, Result, Timestamp};
+use tidewater_net::{boot_clock, sleep_until_boot_clock};
 
 const PAGE: usize = 1000;
 /// The first record of each has all the rows that its app starts with.
@@ -172,7 +173,7 @@ async fn outwait_leases(history: &History, lost: &[GroupId], are_others_off: boo
             in_words(left)
         )));
     }
-    tokio::time::sleep(left).await;
+    sleep_until_boot_clock(boot_clock() + left).await;
     Ok(())
 }
 

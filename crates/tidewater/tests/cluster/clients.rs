@@ -249,6 +249,11 @@ fn no_page_of_the_console_misleads() {
 }
 
 #[test]
+fn the_console_says_what_a_restore_takes_and_what_a_page_leaves_out() {
+    run("js", &["node", "--test", "js/console-honesty.test.js"]);
+}
+
+#[test]
 fn the_console_says_what_is_wrong_when_things_fail() {
     run("js", &["node", "--test", "js/console-failures.test.js"]);
 }

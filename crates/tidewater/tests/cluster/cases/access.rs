@@ -29,5 +29,6 @@ cases! {
     stop_column_after_distinct_from_forbids_every_write,
     stop_column_named_like_an_index_table_forbids_every_write,
     stop_region_that_is_cut_off_makes_no_tokens,
+    stop_revocation_waits_for_a_hung_disk,
     wrong_flipped_bit_changes_an_audit_entry,
 }
