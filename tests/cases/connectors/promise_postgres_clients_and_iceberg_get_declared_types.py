@@ -4,6 +4,7 @@ Promise P6. A tenant's stray value changes no type, and Iceberg has it in a colu
 The small table's rows are copied for Iceberg, and the large one's files are served with an appendix.
 """
 
+import re
 import time
 from datetime import date, datetime
 from decimal import Decimal
@@ -33,7 +34,10 @@ with cluster("--lakes", 1) as c:
         catalog = rest.RestCatalog("lake", uri=f"{c.url}/iceberg", token=c.token or "none")
         return catalog.load_table(f"field.{name}")
 
-    def check_types(name: str) -> None:
+    def check_types(name: str, with_strays: list[str]) -> None:
+        def in_iceberg(words: str) -> str:
+            return re.sub(r"\w+", lambda it: it[0] + "_fitting" * (it[0] in with_strays), words)
+
         with need("psycopg").connect(postgres_url(c, "field"), autocommit=True) as pg:
             listed = ", ".join(it for (it,) in pg.execute(CATALOG, [name]))
             assert listed == LISTED, listed
@@ -49,18 +53,22 @@ with cluster("--lakes", 1) as c:
             )
             for table in f"pg.{name}", f"lake.field.{name}":
                 sql = f"SELECT {NAMES} FROM {table} WHERE id = 2 AND paid AND amount > 19.99 AND done > '2027-01-05'"
+                sql = in_iceberg(sql) if table.startswith("lake") else sql
                 types = ", ".join(it[1] for it in duck.execute(f"DESCRIBE {sql}").fetchall())
                 assert types == IN_DUCKDB, (table, types)
                 assert duck.execute(sql).fetchall() == [ROW], table
-        table = load(name)
-        types = ", ".join(str(table.schema().find_type(it)) for it in NAMES.split(", "))
+        table, names = load(name), in_iceberg(NAMES).split(", ")
+        types = ", ".join(str(table.schema().find_type(it)) for it in names)
         assert types == IN_ICEBERG, types
-        [row] = table.scan(row_filter="id = 2 AND amount > 19.99").to_arrow().to_pylist()
-        assert tuple(row[it] for it in NAMES.split(", ")) == ROW, row
+        [row] = (
+            table.scan(row_filter=in_iceberg("id = 2 AND amount > 19.99")).to_arrow().to_pylist()
+        )
+        assert tuple(row[it] for it in names) == ROW, row
 
     def strays(name: str) -> dict[str, Any]:
         [row] = load(name).scan(row_filter="id = 3").to_arrow().to_pylist()
-        return {k: (row[k.split("_")[0]], v) for k, v in row.items() if k.find("_") > 0}
+        assert not any(f"{it}_fitting" in row for it in row), row
+        return {k: v for k, v in row.items() if k.find("_") > 0}
 
     def shown() -> None:
         settle_iceberg(c, "field")
@@ -78,17 +86,19 @@ with cluster("--lakes", 1) as c:
     c.publish("field", 2, "".join(f"ALTER TABLE {name} ADD {ADDED};" for name in SIZES))
     shown()
     for name in SIZES:
-        check_types(name)
+        check_types(name, [])
         assert strays(name) == {}, strays(name)
     for name in SIZES:
         c.rows("acme", f"UPDATE {name} SET amount = 1.005, n = '', done = 1799157780 WHERE id = 3")
     shown()
     for name in SIZES:
-        check_types(name)
-        expected = {
-            "amount_real": (None, 1.005),
-            "n_text": (None, ""),
-            "done_integer": (None, 1799157780),
-        }
+        expected = {"amount_real": 1.005, "n_text": "", "done_integer": 1799157780}
+        expected |= dict.fromkeys(["amount_fitting", "n_fitting", "done_fitting"])
         assert strays(name) == expected, strays(name)
+        check_types(name, ["amount", "n", "done"])
+    for name in SIZES:
+        c.rows("acme", f"DELETE FROM {name} WHERE id = 3")
+    shown()
+    for name in SIZES:
+        check_types(name, [])
     finish(True, "every client got the declared types")

@@ -15,7 +15,7 @@ Value = int | float | str | None
 SCHEMA = "CREATE TABLE t(id INTEGER PRIMARY KEY, n INT, s TEXT, m, d TEXT, zip INT, cost TEXT);"
 RETYPE = "ALTER TABLE t ALTER COLUMN zip TO zip TEXT; ALTER TABLE t ALTER COLUMN cost TO cost INT;"
 ROWS = """INSERT INTO t VALUES (1, 7, '7', 7, '{"v": "007"}', 7, '007'),
-    (2, 1, '007', '007', '{"v": true}', 10, 'n/a'), (3, 10, 'true', 7.5, '{"v": 7.5}', 1, '1'),
+    (2, 1, '007', '007', '{"v": true}', 10, '1e1'), (3, 10, 'true', 7.5, '{"v": 7.5}', 1, '1'),
     (4, NULL, NULL, NULL, '{}', NULL, NULL)"""
 # What each row's value is to a comparison.
 OPERANDS: dict[str, list[Value]] = {
@@ -25,8 +25,8 @@ OPERANDS: dict[str, list[Value]] = {
     "json_extract(d, '$.v')": ["007", 1, 7.5, None],
     "zip": ["7", "10", "1", None],
     "coalesce(zip, '')": ["7", "10", "1", ""],
-    "cost": [7, "n/a", 1, None],
-    "(SELECT max(cost) FROM t u WHERE u.id = t.id)": [7, "n/a", 1, None],
+    "cost": [7, 10, 1, None],
+    "(SELECT max(cost) FROM t u WHERE u.id = t.id)": [7, 10, 1, None],
     "coalesce(n, 'none')": [7, 1, 10, "none"],
 }
 NUMBERS = {"007": 7, "7.50": 7.5, "true": 1}

@@ -52,7 +52,10 @@ pub fn arms_of_view(schema: &Schema, name: &str) -> Option<Vec<BTreeSet<Arm>>> {
                 let arm = found.as_ref().and_then(|it| it.get(place).copied());
                 match (choice, arm.unwrap_or(Arm::Formula)) {
                     (None, arm) => _ = arms.insert(arm),
-                    (_, Arm::Column(table, column)) if arms.contains(&Arm::Formula) => {
+                    (_, Arm::Column(table, column))
+                        if arms.contains(&Arm::Formula)
+                            && !arms.contains(&Arm::Column(table, column)) =>
+                    {
                         arms.insert(Arm::PassedOn(table, column));
                     }
                     _ => {}

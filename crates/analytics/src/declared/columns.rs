@@ -30,10 +30,8 @@ pub struct Declarations {
 }
 
 impl Declarations {
+    /// Under [`Rules::Values`] there are none, as by default.
     pub fn of(rules: Rules, app: &App, past: &Past, views: &[AppView]) -> Result<Self> {
-        if rules == Rules::Values {
-            return Ok(Self::default());
-        }
         // What a staged retype writes is in the lake already.
         let first = as_stated(&app.version, app.staged.as_ref().unwrap_or(&app.version))?;
         let (mut revised, mut other_units) =
@@ -57,7 +55,9 @@ impl Declarations {
                 first.extend(one_arm.map(|it| (id, it)));
                 match by_arms(&revised, &arms, one_arm) {
                     Verdict::Typed(typed) => revised.insert(id, typed),
-                    Verdict::Doubtful(typed) => doubtful.insert(id, typed),
+                    Verdict::Doubtful(typed) => {
+                        doubtful.insert(id, DeclaredColumn { is_retyped: false, ..typed })
+                    }
                     Verdict::Untyped => None,
                 };
             }
@@ -70,7 +70,7 @@ impl Declarations {
             match first.get(&id) {
                 Some(retyped) if retyped.is_retyped => lacking.insert(id, *retyped),
                 Some(_) => None,
-                None => lacking.insert(id, DeclaredColumn { is_retyped: false, ..column }),
+                None => lacking.insert(id, column),
             };
         }
         Ok(Self { rules, columns: first, lacking, other_units })

@@ -73,10 +73,15 @@ pub fn convert<'a>(to: Declaration, values: impl Iterator<Item = ValueRef<'a>>) 
                 values.map(|it| scaled(it, scale, is_revised).filter(|n| n.unsigned_abs() < limit));
             Arc::new(Decimal128Array::from_iter(digits).with_data_type(to.of.data_type()))
         }
-        DeclaredType::FreeNumeric => Arc::new(
-            Decimal256Array::from_iter(values.map(|it| free_numeric(it, is_revised)))
-                .with_data_type(to.of.data_type()),
-        ),
+        DeclaredType::FreeNumeric => {
+            let usual = |value| {
+                let scale = to.usual_scale()?;
+                let unit = i256::from(10).checked_pow(FREE_SCALE as u32 - u32::from(scale))?;
+                i256::from(scaled(value, scale, true)?).checked_mul(unit)
+            };
+            let digits = values.map(|it| usual(it).or_else(|| free_numeric(it, is_revised)));
+            Arc::new(Decimal256Array::from_iter(digits).with_data_type(to.of.data_type()))
+        }
     }
 }
 

@@ -46,6 +46,8 @@ pub struct Revision {
     is_json: bool,
     /// A bit for each unit that some of its numbers may be in by mistake.
     doubts: u8,
+    /// For a numeric with no fixed scale: a real that fits this scale is rounded to it.
+    usual_scale: Option<u8>,
 }
 
 impl From<DeclaredType> for Declaration {
@@ -56,7 +58,7 @@ impl From<DeclaredType> for Declaration {
 
 impl Declaration {
     pub fn json() -> Self {
-        Self::from(DeclaredType::Text).with(Revision { is_json: true, doubts: 0 })
+        Self::from(DeclaredType::Text).with(Revision { is_json: true, ..Revision::default() })
     }
 
     pub fn revised(self) -> Self {
@@ -66,12 +68,23 @@ impl Declaration {
     /// For a column whose numbers may be in these units too.
     pub fn with_units(self, units: impl IntoIterator<Item = TimeUnit>) -> Self {
         let doubts = units.into_iter().fold(0, |all, it| all | 1 << it as u8);
-        self.with(Revision { is_json: false, doubts })
+        self.with(Revision { doubts, ..Revision::default() })
     }
 
     /// For a column whose numbers may be in any unit.
     pub fn in_doubt(self) -> Self {
         self.with_units(TimeUnit::ALL)
+    }
+
+    /// For a column of numerics that may have any other numbers too.
+    pub fn with_any_scale(self) -> Self {
+        let DeclaredType::Numeric { scale, .. } = self.of else { return self };
+        let free = Self { of: DeclaredType::FreeNumeric, ..self };
+        free.with(Revision { usual_scale: Some(scale), ..Revision::default() })
+    }
+
+    pub fn usual_scale(self) -> Option<u8> {
+        self.revision?.usual_scale
     }
 
     /// For a column that also has the values of `other`.
@@ -81,8 +94,12 @@ impl Declaration {
     }
 
     fn with(self, more: Revision) -> Self {
-        let Revision { is_json, doubts } = self.revision.map(Since::into_inner).unwrap_or_default();
-        let both = Revision { is_json: is_json || more.is_json, doubts: doubts | more.doubts };
+        let own = self.revision.map(Since::into_inner).unwrap_or_default();
+        let both = Revision {
+            is_json: own.is_json || more.is_json,
+            doubts: own.doubts | more.doubts,
+            usual_scale: own.usual_scale.max(more.usual_scale),
+        };
         Self { revision: Some(super::revised(both)), ..self }
     }
 

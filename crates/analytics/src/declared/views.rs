@@ -1,7 +1,8 @@
 //! The type of a view's column, from those of the columns that it repeats.
 
+use super::DeclaredType::{self, *};
 use super::columns::Columns;
-use super::{Declaration, DeclaredColumn, DeclaredType};
+use super::{Declaration, DeclaredColumn};
 use crate::computed::{Arm, origins_in_view, tables_of_view};
 use std::collections::{BTreeSet, HashSet};
 use tidewater_model::schema::{Schema, Table};
@@ -16,8 +17,14 @@ pub enum Verdict {
     Untyped,
 }
 
-/// `first` is what the column has under [`super::Rules::First`].
+/// `first` is what the column has under [`super::Rules::First`]. It has no `arms` if they couldn't be found.
 pub fn by_arms(known: &Columns, arms: &BTreeSet<Arm>, first: Option<DeclaredColumn>) -> Verdict {
+    if let Some(first) = first.filter(|_| arms.is_empty()) {
+        return Verdict::Typed(DeclaredColumn {
+            declaration: first.declaration.revised(),
+            ..first
+        });
+    }
     let (mut typed, mut has_formula) = (Vec::new(), false);
     for arm in arms {
         match *arm {
@@ -32,27 +39,25 @@ pub fn by_arms(known: &Columns, arms: &BTreeSet<Arm>, first: Option<DeclaredColu
             Arm::Null | Arm::Integer => {}
         }
     }
-    let is_settled = first.is_some_and(|it| !it.is_retyped);
-    match (widest(&typed), widest(typed.iter().filter(|it| it.declaration.of.is_time()))) {
-        (Some(all), _) if !has_formula => {
-            let of = all.declaration.of;
-            let takes_integers = of.is_number() || of.is_time();
-            match takes_integers || !arms.contains(&Arm::Integer) {
-                true => Verdict::Typed(all),
-                false => Verdict::Untyped,
-            }
-        }
-        // The other arms need not give times, so a result shows the values as they are.
-        (_, Some(times)) => Verdict::Typed(DeclaredColumn {
-            declaration: times.declaration.in_doubt(),
-            is_retyped: times.is_retyped || !is_settled,
-        }),
-        (all, None) if let Some(first) = first => {
-            let first = DeclaredColumn { declaration: first.declaration.revised(), ..first };
-            Verdict::Typed(widest(all.iter().chain([&first])).unwrap_or(first))
-        }
-        (Some(all), None) if all.declaration.of.is_number() => Verdict::Doubtful(all),
-        _ => Verdict::Untyped,
+    // Other arms need not give values of the type, so a result shows a column as it is, unless it never has.
+    let beside_others = |column: DeclaredColumn, declaration| {
+        let is_retyped = column.is_retyped || first.is_none_or(|it| it.is_retyped);
+        Verdict::Typed(DeclaredColumn { declaration, is_retyped })
+    };
+    let times = widest(typed.iter().filter(|it| it.declaration.of.is_time()));
+    let has_integer = arms.contains(&Arm::Integer);
+    let Some(all) = widest(&typed) else {
+        return times.map_or(Verdict::Untyped, |it| beside_others(it, it.declaration.in_doubt()));
+    };
+    match all.declaration.of {
+        _ if !has_formula && !has_integer => Verdict::Typed(all),
+        Date | Timestamp | Timestamptz => beside_others(all, all.declaration.in_doubt()),
+        Text | Bytea => Verdict::Untyped,
+        Boolean if first.is_some() => Verdict::Typed(all),
+        Boolean => Verdict::Doubtful(all),
+        _ if !has_formula => Verdict::Typed(all),
+        Numeric { .. } | FreeNumeric => beside_others(all, all.declaration.with_any_scale()),
+        Bigint | Double => Verdict::Doubtful(all),
     }
 }
 

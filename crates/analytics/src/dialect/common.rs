@@ -8,7 +8,7 @@ use super::functions::numerics;
 use super::types::{Type, numeric, scale_of};
 use crate::mixed;
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{Result, plan_err};
+use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{Expr, lit};
 
 /// Each of these can hold the ones before it.
@@ -41,6 +41,12 @@ fn wider(a: Type, b: Type) -> Option<Type> {
 fn non_finite(word: &str) -> Option<f64> {
     let has_no_digit = !word.contains(|it: char| it.is_ascii_digit());
     word.trim_ascii().parse().ok().filter(|_| has_no_digit)
+}
+
+/// A whole numeric, as a client may bind one, that fits an integer and that a double would round.
+fn wide_integer(expr: &Expr) -> Option<i64> {
+    let ScalarValue::Decimal128(Some(digits), _, 0) = expr.as_literal()? else { return None };
+    i64::try_from(*digits).ok().filter(|n| *n as f64 as i128 != *digits)
 }
 
 /// `None` where every value is NULL.
@@ -203,6 +209,10 @@ impl Call<'_> {
                 self.passed_as(value, Type::Blob)
             }
             _ if is_free && !is_stored => self.fitted(value, &numeric(None)),
+            // A double may not hold it.
+            (Type::Numeric, _) if is_stored && let Some(whole) = wide_integer(&value.expr) => {
+                self.value(lit(whole))
+            }
             (Type::Numeric, _) if is_stored => self.passed_as(value, Type::Double),
             (Type::Boolean, _) => self.passed_as(value, Type::Bigint),
             _ => Ok(value),

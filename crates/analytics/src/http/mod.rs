@@ -66,11 +66,15 @@ async fn query(
     grant.check_lake(&request.app)?;
     let app = AppAt::resolve(engine.reader(), &request.app, request.moment()?).await?;
     let app = app.without_erased(request.without_erased || grant.is_without_erased());
+    let view = app.view;
     let answer = engine.query_in(app, &request.sql).await?;
     let snapshot = answer.snapshot.map(|id| [("tidewater-snapshot", id.to_string())]);
     let headers = [("content-type", request.format.content_type())];
-    let stale =
-        if request.at.is_null() { engine.reader().lake.stale_regions() } else { Vec::new() };
+    let stale = if request.at.is_null() {
+        engine.reader().lake.stale_regions_in(&view)
+    } else {
+        Vec::new()
+    };
     let warning = (!stale.is_empty()).then(|| [("tidewater-stale-regions", stale.join(", "))]);
 
     let encoder = Encoder::new(request.format, answer.snapshot, &stale, &answer.schema)?;

@@ -3,12 +3,12 @@
 //! Position deletes name their data file by its URL. So a data file keeps the URL that it got in an
 //! earlier folder, and its deletes are written again only if its live rows are no longer the same.
 
-use super::Catalog;
 use super::manifests::{self, Entry};
 use super::publish::{INDEX_FILE, Index};
 use super::sweep::KEPT_TIME;
 use super::typed::{Strays, Typed};
 use super::writes::Writes;
+use super::{Catalog, TableKey};
 use crate::declared::finalized;
 use crate::tables::Namesakes;
 use datafusion::arrow::buffer::BooleanBuffer;
@@ -21,7 +21,7 @@ use std::time::Duration;
 use tidewater_lake::layout::Shred;
 use tidewater_lake::manifest::ObjectId;
 use tidewater_lake::{Picked, Scan, View};
-use tidewater_model::{AppId, Result, ShardId, TableId, Timestamp};
+use tidewater_model::{Result, ShardId, Timestamp};
 use tokio::sync::Semaphore;
 
 const CACHED_BYTES: u64 = 256 << 20;
@@ -32,9 +32,7 @@ const LARGE_SHARDS_AT_ONCE: u64 = 8;
 const LARGE_SHARD_ROWS: u64 = 1 << 20;
 const ENCODINGS_AT_ONCE: usize = 16;
 
-/// The time is that of the lake's last reseed, after which a snapshot's number may mean another, or of
-/// its last purge, which deletes earlier copies of rows.
-pub type Editions = Cache<(AppId, TableId, Timestamp), Arc<Edition>>;
+pub type Editions = Cache<TableKey, Arc<Edition>>;
 
 pub fn cache() -> Editions {
     let weight = |_: &_, edition: &Arc<Edition>| {

@@ -20,6 +20,7 @@ mod typed;
 mod writes;
 
 use crate::Engine;
+use crate::sql::AppAt;
 use axum::routing::get;
 use moka::future::Cache;
 use object_store::ObjectStore;
@@ -27,7 +28,7 @@ use publish::Published;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_lake::View;
-use tidewater_model::{AppId, Error, Moment, SnapshotId, TableId};
+use tidewater_model::{AppId, Code, Error, Moment, SnapshotId, TableId, Timestamp};
 use tokio::time::Instant;
 
 /// How long a publication is handed out. The lake keeps replaced files for well over this, so a
@@ -43,13 +44,17 @@ const SHREDDING_TIME: Duration = Duration::from_secs(10);
 const POLL_TIME: Duration = Duration::from_millis(100);
 const CACHED_PUBLICATIONS: u64 = 256;
 
+/// The time is that of the lake's last reseed, after which a snapshot's number may mean another and the
+/// store may lack earlier publications, or of its last purge, which deletes earlier copies of rows.
+type TableKey = (AppId, TableId, Timestamp);
+
 #[derive(Clone)]
 struct Catalog {
     engine: Engine,
     /// `http` or `https`.
     scheme: &'static str,
     /// By their snapshots, and those up to which they heed erasures.
-    published: Cache<(AppId, TableId, [SnapshotId; 2]), Arc<Published>>,
+    published: Cache<(TableKey, [SnapshotId; 2]), Arc<Published>>,
     editions: editions::Editions,
     appendices: appendices::Appendices,
 }
@@ -59,11 +64,24 @@ impl Catalog {
         self.engine.reader().lake.store()
     }
 
+    fn key_of(&self, app: &AppAt, table: TableId) -> TableKey {
+        let head = self.engine.reader().lake.last_seen_head();
+        (app.app.version.app, table, head.reseeded_at().max(head.erasures.batch.began))
+    }
+
     /// Fails if [`Self::view`] would be too old to pass for the present.
     async fn await_the_present(&self) -> Result<(), Error> {
         let give_up = Instant::now() + SHREDDING_TIME;
         loop {
-            match self.engine.reader().lake.shredding_delay().await? {
+            let lake = &self.engine.reader().lake;
+            let mut obstacle = lake.shredding_delay().await?;
+            if obstacle.is_none() && lake.awaits_reseed(&lake.shredded_view().await?) {
+                obstacle = Some(Code::Unavailable.error(
+                    "the lake is being reseeded, and Iceberg's files don't have every database yet: \
+                     try again",
+                ));
+            }
+            match obstacle {
                 None => return Ok(()),
                 Some(error) if Instant::now() >= give_up => return Err(error),
                 Some(_) => tokio::time::sleep(POLL_TIME).await,
@@ -85,6 +103,9 @@ impl Catalog {
                 break;
             }
             let Some(earlier) = lake.view_before(&view).await? else { break };
+            if lake.awaits_reseed(&earlier) {
+                break;
+            }
             view = earlier;
         }
         Ok((view, erasure))

@@ -98,9 +98,7 @@ impl Catalog {
         let folder = Folder(format!("{}/{snapshot}-{:016x}", app.name(), rand::random::<u64>()));
         let mut writes = Writes::new(self.store().clone(), folder);
 
-        let head = self.engine.reader().lake.last_seen_head();
-        let key =
-            (app.app.version.app, table.id, head.reseeded_at().max(head.erasures.batch.began));
+        let key = self.key_of(app, table.id);
         let (last, scan) = (self.editions.get(&key), live_rows(app, table, shape.shreds()));
         let edition =
             self.next_edition(last.as_deref(), scan, shape.typed(), app.view, &mut writes).await?;

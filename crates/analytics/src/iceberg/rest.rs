@@ -234,7 +234,7 @@ impl Catalog {
 
     async fn published(&self, app: &AppAt, table: &Table) -> Result<Arc<Published>, Error> {
         self.check_erased(app, table).await?;
-        let key = (app.app.version.app, table.id, [app.view.cut.snapshot, app.erased.to]);
+        let key = (self.key_of(app, table.id), [app.view.cut.snapshot, app.erased.to]);
         let publishing = async { self.publish(app, table).await.map(Arc::new) };
         self.published.try_get_with(key, publishing).await.map_err(Arc::unwrap_or_clone)
     }

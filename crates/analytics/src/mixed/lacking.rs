@@ -55,10 +55,14 @@ impl Operands<'_> {
         for value in values {
             // The rule for times that are text has judged these.
             let is_judged = self.scope.of(value).time.is_some() && self.type_of(value).is_string();
+            let converts =
+                branches(value).into_iter().any(|it| self.scope.of(it).unconverted.is_some());
             self.note(value, |lacked, has| match lacked.declaration.of {
                 of if of.is_time() => has_two && !are_numbers && !is_judged,
                 DeclaredType::Boolean if values.iter().any(is_word) => is_spelled(has),
-                of => of.is_number() && !lacked.is_retyped && has_two && is_spelled(has),
+                of => {
+                    of.is_number() && !(lacked.is_retyped && converts) && has_two && is_spelled(has)
+                }
             });
         }
     }

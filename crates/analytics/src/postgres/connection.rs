@@ -355,7 +355,9 @@ impl Connection {
                 let app = engine.with_computed_types(app, &exact.words).await?;
                 let planner = Planner::new(engine.session(), app.clone(), exact)?;
                 self.server.authority.record_query(&caller, &login.app, moment).await?;
-                self.settings.lock().has_read_newest |= moment.is_none();
+                if moment.is_none() {
+                    self.settings.lock().newest_read.get_or_insert(app.view);
+                }
                 Ok((planner, Some(app)))
             }
         }
@@ -492,8 +494,8 @@ impl Connection {
     }
 
     async fn warn_of_stale_regions(&self, wire: &mut impl Wire) -> PgWireResult<()> {
-        let has_read_newest = std::mem::take(&mut self.settings.lock().has_read_newest);
-        let stale = has_read_newest.then(|| self.server.engine.reader().lake.stale_regions());
+        let read = self.settings.lock().newest_read.take();
+        let stale = read.map(|view| self.server.engine.reader().lake.stale_regions_in(&view));
         let Some(stale) = stale.filter(|regions| !regions.is_empty()) else { return Ok(()) };
         let message = format!("the newest snapshot may lack recent writes in {}", stale.join(", "));
         wire.feed(Message::NoticeResponse((*error_info("WARNING", "01000", message)).into())).await

@@ -24,3 +24,10 @@ pub fn time_in(value: &ScalarValue) -> Option<ScalarValue> {
     let instant = text.parse::<jiff::Timestamp>().ok().filter(|_| text.get(10..11) == Some(" "))?;
     Some(ScalarValue::TimestampMicrosecond(Some(instant.as_microsecond()), Some("UTC".into())))
 }
+
+/// The same as the machine's clock shows it, which is how the driver reads a `timestamp` too.
+pub fn local_time_in(value: &ScalarValue) -> Option<&str> {
+    time_in(value)?;
+    let text = value.try_as_str()??;
+    Some(text[..text.rfind(['+', '-'])?].trim_end())
+}

@@ -2,17 +2,18 @@
 
 use super::{error, failure, numerics};
 use crate::cells::{Cells, free_numerics_as_doubles, text_of};
-use crate::dialect::{Role, clock_text, to_boolean};
+use crate::dialect::{Role, clock_text, time, to_boolean};
 use crate::errors::for_user;
 use crate::mixed::is_mixed;
 use arrow_pg::datatypes::arrow_schema_to_pg_fields;
 use arrow_pg::encoder::encode_value;
 use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, Decimal128Array, RecordBatch, StringArray,
+    Array, ArrayRef, AsArray, Decimal128Array, ListArray, RecordBatch, StringArray,
 };
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{
     DataType, Field, Float64Type, Int64Type, Schema, Time64MicrosecondType,
+    TimestampMicrosecondType,
 };
 use datafusion::arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use datafusion::common::{Result, exec_err};
@@ -145,6 +146,17 @@ fn for_text_format(name: &str, array: ArrayRef) -> PgWireResult<ArrayRef> {
     {
         let text = |x: f64| spelling(x).map_or_else(|| format!("{x:?}"), String::from);
         return Ok(Arc::new(StringArray::from_iter(reals.iter().map(|x| x.map(text)))));
+    }
+    // The library doesn't put an array's times in quotes, and Java then drops their spaces.
+    if let Some(lists) = array.as_list_opt::<i32>()
+        && let Some(times) = lists.values().as_primitive_opt::<TimestampMicrosecondType>()
+    {
+        let zone = times.timezone().map_or("", |_| "+00");
+        let texts = times.iter().map(|at| Some(time::text(at?).ok()? + zone));
+        let (item, texts) =
+            (Field::new_list_field(DataType::Utf8, true), StringArray::from_iter(texts));
+        let (offsets, nulls) = (lists.offsets().clone(), lists.nulls().cloned());
+        return Ok(Arc::new(ListArray::new(item.into(), offsets, Arc::new(texts), nulls)));
     }
     if array.data_type().is_string() {
         let cells = Cells::of(&array).map_err(|error| failure(for_user(error)))?;

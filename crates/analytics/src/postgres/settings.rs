@@ -52,8 +52,8 @@ pub struct Settings {
     pub transaction: Transaction,
     /// What the last query of the app's tables read. A read at a time has none.
     pub last_snapshot: Option<SnapshotId>,
-    /// Whether a query of this cycle named no moment.
-    pub has_read_newest: bool,
+    /// What the first query of this cycle that named no moment has read.
+    pub newest_read: Option<View>,
 }
 
 impl Settings {
@@ -95,6 +95,7 @@ impl Settings {
     pub fn pin(&mut self, moment: Option<Moment>, view: &View) {
         if self.is_repeatable() && moment.is_none() {
             self.transaction.pinned = Some(view.cut.snapshot);
+            self.newest_read = Some(*view);
         }
     }
 

@@ -3,14 +3,17 @@
 //! for itself, from the parameter's [`Spelling`].
 
 use super::connection::{Connection, Purpose};
-use super::jdbc;
 use super::reading::ClientStatement;
 use super::statements::Prepared;
+use super::{failure, jdbc};
+use crate::declared::Rules;
 use crate::mixed::{Spelling, is_mixed};
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::metadata::ScalarAndMetadata;
 use datafusion::common::{ParamValues, ScalarValue};
 use datafusion::sql::sqlparser::ast::Statement;
 use pgwire::error::PgWireResult;
+use tidewater_model::Code;
 
 impl Connection {
     pub async fn with_types(
@@ -42,6 +45,24 @@ impl Connection {
         let (shown, app) = self.shown_in(&example, Purpose::Query).await?;
         for (place, other) in others {
             let Some(Some(of)) = shown.get(place) else { continue };
+            if let (DataType::Timestamp(_, None), Some(local)) =
+                (of, jdbc::local_time_in(&values[place]))
+            {
+                let is_shifted = !values[place].to_string().ends_with("+00");
+                let had_offset =
+                    app.as_ref().is_some_and(|it| it.declarations.rules == Rules::First);
+                if is_shifted && had_offset && !prepared.placeholders.cast.contains(&place) {
+                    return Err(failure(Code::BadRequest.error(format!(
+                        "${} would be shifted by the client's time zone, since the snapshot is from before \
+                         the update to 0.5.1 was finalized: cast it to timestamp, or to timestamptz",
+                        place + 1
+                    ))));
+                }
+                if app.as_ref().is_some_and(|it| it.declarations.rules == Rules::Revised) {
+                    typed[place].value = local.into();
+                }
+                continue;
+            }
             let is_meant = match other.data_type().is_numeric() {
                 // Another use may need its text, and a query of the catalogs has no spellings.
                 true if prepared.placeholders.is_repeated(place) || app.is_none() => {

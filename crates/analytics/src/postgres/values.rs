@@ -6,6 +6,7 @@
 use super::error;
 use super::statements::Prepared;
 use crate::dialect::number_literal;
+use crate::dialect::time::{self, interval::Span};
 use arrow_pg::datatypes::df::deserialize_parameters_with_server_types;
 use bytes::Buf;
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
@@ -36,6 +37,7 @@ pub fn of(
     let is_text = |place| portal.parameter_format.is_text(place);
     let is_ours = |place: usize| match &types[place] {
         &Type::NUMERIC | &Type::NUMERIC_ARRAY | &Type::OID_ARRAY => true,
+        &Type::DATE_ARRAY | &Type::TIMESTAMP_ARRAY | &Type::TIMESTAMPTZ_ARRAY => true,
         // `to_timestamp` asks for seconds, but takes a time as text too.
         &Type::FLOAT8 if is_text(place) && portal.statement.parameter_types[place].is_none() => {
             let text = portal.parameters[place].as_deref().map(String::from_utf8_lossy);
@@ -43,6 +45,7 @@ pub fn of(
                 && text.is_some_and(|it| it.trim().parse::<f64>().is_err())
         }
         of if !is_text(place) || PLAIN.contains(of) => false,
+        &Type::INTERVAL if portal.statement.parameter_types[place].is_some() => true,
         // A time that the client gave no type is read as a quoted literal in its place would be.
         of if TIMES.contains(of) => {
             portal.parameters[place].is_some() && portal.statement.parameter_types[place].is_none()
@@ -72,6 +75,11 @@ pub fn of(
         let mut value = match portal.parameters[place].as_deref() {
             _ if !is_ours(place) => widened(decoded, of),
             None => example_of(of),
+            Some(bytes)
+                if *of == Type::INTERVAL && portal.statement.parameter_types[place].is_some() =>
+            {
+                interval(bytes).ok_or_else(|| misfit(of))?
+            }
             Some(bytes) => read(bytes, of, is_text(place)).ok_or_else(|| misfit(of))?,
         };
         if [Type::UUID, Type::UUID_ARRAY].contains(of) && is_text(place) && !value.is_null() {
@@ -121,8 +129,24 @@ fn read(bytes: &[u8], of: &Type, is_text: bool) -> Option<ScalarValue> {
         }
         Type::NUMERIC => decimal(&numeric_text(bytes)?),
         Type::NUMERIC_ARRAY => binary_array(bytes, numeric_text),
+        Type::DATE_ARRAY => binary_array(bytes, |days| {
+            time_text(i64::from(i32::from_be_bytes(days.try_into().ok()?)).checked_mul(time::DAY)?)
+        }),
+        Type::TIMESTAMP_ARRAY | Type::TIMESTAMPTZ_ARRAY => {
+            binary_array(bytes, |micros| time_text(i64::from_be_bytes(micros.try_into().ok()?)))
+        }
         _ => binary_array(bytes, |oid| Some(u32::from_be_bytes(oid.try_into().ok()?).to_string())),
     }
+}
+
+/// A binary time counts from the start of 2000.
+fn time_text(micros: i64) -> Option<String> {
+    time::text(micros.checked_add(time::ITS_EPOCH * time::SECOND)?).ok()
+}
+
+fn interval(text: &[u8]) -> Option<ScalarValue> {
+    let span: Span = str::from_utf8(text).ok()?.parse().ok()?;
+    Some(ScalarValue::IntervalMonthDayNano(Some(span.stored().ok()?)))
 }
 
 /// A UUID, or a list of them, as PostgreSQL writes it. psycopg sends only the digits.
@@ -154,13 +178,10 @@ fn list_of(items: &[ScalarValue], of: &DataType) -> ScalarValue {
     ScalarValue::List(ScalarValue::new_list_nullable(items, of))
 }
 
-/// A decimal is what the same digits are as a literal, but a small whole one stays a numeric.
+/// A decimal is what the same digits are as a literal, but a whole one stays a numeric.
 pub fn decimal(text: &str) -> Option<ScalarValue> {
     let text = text.trim_ascii();
-    let real = text.parse::<f64>().ok()?;
-    if let Some(wide) = text.parse::<i64>().ok().filter(|n| real as i128 != i128::from(*n)) {
-        return Some(wide.into());
-    }
+    text.parse::<f64>().ok()?;
     number_literal(text).as_literal().cloned()
 }
 

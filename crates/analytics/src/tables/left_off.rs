@@ -103,6 +103,11 @@ impl<'a> LeftOff<'a> {
         self.stages(Since::is_by_record).await
     }
 
+    /// Whether any of its bounds may lie in a stage.
+    pub async fn may_be_in_a_stage(&self) -> Result<bool> {
+        Ok(!self.stages(|_| true).await?.is_empty())
+    }
+
     /// A virtual column follows a staged formula from when its database takes that version until the
     /// version is withdrawn, and an earlier formula while a release is held back. No change tells of that.
     pub async fn check_formulas(&self, table: &Table) -> Result<()> {

@@ -340,7 +340,9 @@ impl LakeTable {
         let is_typed = |id| read.iter().any(|it| it.is_of(id) && !mixed::is_twin(&it.name));
         let columns = self.table.columns.iter().filter(|it| is_typed(it.id)).collect();
         let (reader, declarations, table) = (&self.reader, &*self.declarations, &*self.table);
-        let respelling = Respelling { reader, app, declarations, table, columns };
+        let has_seen_a_stage =
+            !app.never_released.is_empty() || left_off.may_be_in_a_stage().await?;
+        let respelling = Respelling { reader, app, declarations, table, columns, has_seen_a_stage };
         respelling.check(&follower, scan, &self.unseen).await?;
         FeedKey::of(&self.app, &self.table, &follower, scan)
     }

@@ -93,6 +93,9 @@ impl Reader {
         let published =
             [Some(&app.version), app.staged.as_ref()].map(|it| it.map(|it| it.published_at));
         let finding = async {
+            if rules == Rules::Values {
+                return Ok(Arc::default());
+            }
             let past = Past::of(&self.lake, app).await?;
             Declarations::of(rules, app, &past, &self.views_of(app)).map(Arc::new)
         };

@@ -18,6 +18,8 @@ pub struct Respelling<'a> {
     pub table: &'a Table,
     /// Those that it reads in their types, and not just as they were written.
     pub columns: Vec<&'a Column>,
+    /// Whether the consumer may have had rows that a staged release wrote.
+    pub has_seen_a_stage: bool,
 }
 
 /// All that decides how a column shows its stored values. The flag is for one that has had other units.
@@ -84,7 +86,10 @@ impl Respelling<'_> {
         let declared = declarations.get(self.table.id, column.id).filter(|it| !it.is_retyped)?;
         let (of, unit) = (declared.declaration.of, declared.declaration.unit);
         let held = held_shreds(self.app, self.table, column.id);
-        let is_own = of.own_class().is_some_and(|own| held.iter().all(|it| it.class == own));
+        // Such a type converts only JSON's numbers, and what a staged retype has written.
+        let may_convert = declared.declaration.is_json() || self.has_seen_a_stage;
+        let is_own =
+            of.own_class().is_some_and(|own| !may_convert || held.iter().all(|it| it.class == own));
         let of = match of {
             _ if is_own => return None,
             DeclaredType::Boolean => return None,

@@ -2,6 +2,7 @@
 
 use crate::lab::{Analyst, Lab, value};
 use serde_json::{Value as Json, json};
+use tidewater_model::updates::ClusterVersion;
 
 async fn jobs() -> (Lab, Analyst) {
     let schema = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, crew TEXT, cost INTEGER, code TEXT, hours NUMERIC)";
@@ -117,7 +118,7 @@ async fn a_boolean_column_goes_wherever_one_of_integers_does() {
             "SELECT DISTINCT a.done FROM @ a JOIN @ b USING (id)",
             "SELECT a.done, rank() OVER (PARTITION BY b.done ORDER BY id) FROM @ a JOIN @ b USING (id)",
             "SELECT a.done FROM @ a JOIN @ b USING (id) WHERE a.id IN (SELECT id + 1 FROM @)",
-            "SELECT done, (SELECT done FROM @ WHERE id = a.id + 1) FROM @ a",
+            "SELECT done, (SELECT done FROM @ WHERE id = a.id + 1 AND _db = a._db) FROM @ a",
             "SELECT a.done FROM @ a JOIN @ b USING (id) UNION ALL SELECT done FROM @",
             "SELECT done FROM @ EXCEPT SELECT done FROM @ WHERE id = 2",
         ] {
@@ -420,7 +421,9 @@ async fn an_inner_sort_reads_a_column_before_an_alias() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_retyped_column_keeps_its_type_beside_a_number_or_a_word() {
-    let mut lab = Lab::migrated(1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, cost TEXT)").await;
+    let schema = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, cost TEXT)";
+    // Under later rules the column is converted before any of this.
+    let mut lab = Lab::migrated_under(ClusterVersion(4), 1, schema).await;
     lab.insert(1, "jobs", &[vec![1i64.into(), "007".into()]]);
     lab.migrate("ALTER TABLE jobs ALTER COLUMN cost TO cost INTEGER");
     lab.insert(1, "jobs", &[vec![2i64.into(), 7i64.into()]]);

@@ -5,6 +5,7 @@ use crate::{PLENTY, lab_with};
 use serde_json::json;
 use tidewater_model::Value;
 use tidewater_model::changes::Op::Insert;
+use tidewater_model::updates::ClusterVersion;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn text_follows_the_collation_of_its_column() {
@@ -127,7 +128,9 @@ async fn membership_treats_null_and_zero_as_sqlite_does() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p6_a_retyped_column_is_compared_as_declared_and_shown_as_written() {
-    let mut lab = Lab::migrated(2, "CREATE TABLE t(id INTEGER PRIMARY KEY, cost TEXT)").await;
+    let schema = "CREATE TABLE t(id INTEGER PRIMARY KEY, cost TEXT)";
+    // Under later rules, `min` and `max` give the declared type.
+    let mut lab = Lab::migrated_under(ClusterVersion(4), 2, schema).await;
     // Enough rows for a query to spread.
     for db in 0..30 {
         let row = |id: i64| vec![id.into(), ["007", "90", "1e3", "7"][id as usize % 4].into()];

@@ -81,9 +81,9 @@ async fn a_subquery_neither_repeats_nor_loses_the_outer_rows() {
     lab.commit().await;
     let own = "FROM u WHERE u._db = t._db";
     for (test, ids) in [
-        ("id >= (SELECT id FROM u)".into(), json!([[1], [2], [3]])),
-        ("id = (SELECT id FROM u ORDER BY id DESC)".into(), json!([[2]])),
-        ("id = (SELECT id FROM u ORDER BY id DESC LIMIT 2)".into(), json!([[2]])),
+        ("id >= (SELECT id FROM u LIMIT 1)".into(), json!([[1], [2], [3]])),
+        ("id = (SELECT id FROM u ORDER BY id DESC LIMIT 1)".into(), json!([[2]])),
+        ("id = (SELECT id FROM u ORDER BY id LIMIT 2 OFFSET 1)".into(), json!([[2]])),
         ("(SELECT id FROM u WHERE id > 5) IS NULL".into(), json!([[1], [2], [3]])),
         (format!("id IN (SELECT max(id) {own})"), json!([[2]])),
         (format!("0 = (SELECT count(*) {own})"), json!([[3]])),

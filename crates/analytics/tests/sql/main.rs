@@ -2,6 +2,7 @@
 
 mod answers;
 mod comparisons;
+mod declared;
 mod dialect;
 mod differential;
 mod joins;

@@ -73,6 +73,12 @@ fn iceberg_look(at: Moment) -> Call {
 /// As [`crate::app::look`] does, in a fixed order. A value that came as a column for each storage
 /// class becomes one column again.
 pub fn join(snapshot: u64, mut entries: Rows, tips: Rows) -> Table {
+    // A column goes by another name while one of its values doesn't fit it.
+    let own = |column: &str| column.strip_suffix("_fitting").unwrap_or(column).to_string();
+    entries.columns.iter_mut().for_each(|column| *column = own(column));
+    for row in &mut entries.rows {
+        *row = std::mem::take(row).into_iter().map(|(name, value)| (own(&name), value)).collect();
+    }
     let whole = |column: &str| {
         let classes = ["_integer", "_real", "_text", "_blob"];
         classes.iter().find_map(|class| column.strip_suffix(class)).unwrap_or(column).to_string()

@@ -18,7 +18,7 @@ pub const DAY: i64 = 24 * HOUR;
 
 const EPOCH: DateTime = civil::datetime(1970, 1, 1, 0, 0, 0, 0);
 /// PostgreSQL counts seconds from the year 2000, which shows in how it rounds.
-const ITS_EPOCH: i64 = 946_684_800;
+pub const ITS_EPOCH: i64 = 946_684_800;
 pub const RANGE: std::ops::Range<i64> = -719_162 * DAY..2_932_897 * DAY;
 
 pub fn out_of_range() -> DataFusionError {

@@ -108,7 +108,7 @@ pub const GUARDED: &[(&str, &[&str])] = &[
             "SELECT id FROM t WHERE id >= (SELECT min(id) FROM t y WHERE y.id = t.id HAVING count(*) < 1)",
             "SELECT id, a IN (SELECT b FROM t), a NOT IN (SELECT b FROM t y WHERE y.id > t.id) FROM t",
             "SELECT id, (SELECT count(*) FROM t y WHERE y.r < t.r) FROM t",
-            "SELECT id, (SELECT s FROM t y WHERE y.b = t.b ORDER BY id DESC) FROM t",
+            "SELECT id, (SELECT s FROM t y WHERE y.b = t.b ORDER BY id DESC LIMIT 1) FROM t",
             "SELECT id FROM t WHERE EXISTS (SELECT a FROM t x WHERE x.id < t.id EXCEPT SELECT t.b)",
             "SELECT id FROM t WHERE EXISTS (SELECT 1 FROM t x WHERE x.id IN (SELECT a FROM t y WHERE y.id = t.id))",
         ],
