@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use std::sync::Arc;
 use tidewater_auth::Grant;
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, Error, Moment, SnapshotId, TableId, Timestamp};
+use tidewater_model::{Code, Error, Moment, SnapshotId, TableId};
 
 /// An error, and the exception that Iceberg's clients know it by if its code doesn't tell.
 pub struct RestError(Option<&'static str>, Error);
@@ -131,7 +131,7 @@ pub async fn table(
     Path(OfTable { client, app, table }): Path<OfTable>,
     headers: HeaderMap,
 ) -> Reply {
-    let asked = Timestamp::now();
+    let asked = catalog.now();
     let newest = catalog.app_of_table(&grant, &app).await?;
     let table = table_named(&newest, &table)?;
     let agent = headers.get(USER_AGENT).and_then(|it| it.to_str().ok()).unwrap_or_default();
