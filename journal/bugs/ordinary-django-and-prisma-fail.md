@@ -15,6 +15,9 @@
 **Time zones.** Django's SQLite backend calls Python for these. Refusing all zones but UTC was dropped, as most projects set one. The SQL has the zone's changes of offset as a
 binary search, of up to about 20 KB for each use. Years after 2089 go by an earlier year whose March begins on the same weekday.
 
+An operand is repeated wherever the SQL needs it. At first any of over 600 characters went into a subquery, and a tester of the fix showed that a window then saw only one row.
+Now only SQL of over 1 MB does, and that is refused if it has a window.
+
 **`REGEXP`.** SQLite has none, and Django and SQLAlchemy each add Python's. A home now has one, for statements only: a schema that used it would not work in an export or on a phone.
 A search can't be interrupted, so one whose pattern and text are both large is refused. Translating patterns to `GLOB` in the client was dropped, as most have no such form.
 

@@ -14,7 +14,8 @@
 a status that fits it, means "not applied". Any other reply leaves the outcome unknown. It is repeated, unless a proxy gave a status such as 403 or 413,
 which a repeat would get too.
 
-Python keeps a `COMMIT` that is in doubt, with its key, and `commit()` sends it again. That holds after a `with` block too, until the next statement.
+Python keeps a `COMMIT` that is in doubt, with its key, and `commit()` sends it again. That holds after a `with` block too, until the next write. At first any statement ended it, and a tester of the fix
+showed that one read then made `commit()` succeed for a lost transaction.
 A statement never sends it again: a program that had looked on another connection and run its transaction once more would then pay twice.
 
 A silent try is joined by another after 5 s, and stays open. The first answer counts. A statement within a transaction can't be repeated, so Python sends a

@@ -10,7 +10,9 @@ _NAME = re.compile(r"(?!v[23]\Z)[a-z0-9_-]{1,128}")
 class Address:
     def __init__(self, url: str) -> None:
         parts = urllib.parse.urlsplit(url)
-        if parts.scheme not in ("http", "https") or not parts.hostname or re.search("[?#]", url):
+        # `urlsplit` drops tabs and line breaks wherever they are.
+        is_odd = re.search("[?#\t\r\n]", url.strip())
+        if parts.scheme not in ("http", "https") or not parts.hostname or is_odd:
             raise sqlite3.InterfaceError("the URL must look like https://HOST/db/NAME/")
         self.name = _checked_name(parts.path)
         """Nothing if a proxy hides it."""

@@ -107,13 +107,12 @@ class Connection:
             session.close()
 
     def __enter__(self) -> Self:
-        if not self.in_transaction:
-            self.rollback()  # An earlier block's commit in doubt is no part of this one.
         return self
 
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
         try:
-            if error_type is None:
+            # An earlier block's commit in doubt is no part of this one.
+            if error_type is None and self.in_transaction:
                 self.commit()
         finally:
             self._session.release()

@@ -36,9 +36,6 @@ class Memory:
 
     def forget_baton(self) -> None:
         self.baton = None
-        self.forget_counters()
-
-    def forget_counters(self) -> None:
         self._unknown_counters = set(_COUNTERS)
 
     def check(self, sql: str) -> None:
@@ -75,5 +72,6 @@ class Memory:
             return
         if result["affected_row_count"] or changes_rows(sql):
             self._unknown_counters.discard("changes")
+        # A new session's is 0 until it has inserted a row. An upsert may only update one.
         if result["affected_row_count"] and result["last_insert_rowid"] not in (None, "0"):
             self._unknown_counters.discard("last_insert_rowid")

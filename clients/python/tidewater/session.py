@@ -45,12 +45,14 @@ class Session:
         if self._commit_in_doubt and self.in_transaction:
             advice = "call commit() again to find out, or rollback() to stop asking"
             raise error_of(UNKNOWN, f"this transaction may have committed: {advice}")
-        self._commit_in_doubt = None
         if self._lost is not None:
             raise error_of("CONFLICT", f"{_NEEDS_ROLLBACK}. It ended because {self._lost}")
 
     def run(self, kind: Kind, statements: Iterable[Json], *, begin: Json | None) -> list[Json]:
         """Runs `begin` if it is given and needed, and then the statements until one fails."""
+        # After anything that a commit could be for, `commit()` is no longer about an earlier block.
+        if kind not in (Kind.READ, Kind.PRAGMA):
+            self._commit_in_doubt = None
         results: list[Json] = []
         for batch in batches(statements, lambda: self.in_transaction):
             deadline, waits = time.monotonic() + self._transport.retry_for, pauses()
@@ -80,8 +82,10 @@ class Session:
             request = Request(body(self._baton, [{"stmt": {"sql": "COMMIT"}}, undo]), Effect.COMMIT)
         try:
             reply = Reply(self._transport.send(request))
-            if reply.error:
+            # Once the transaction has been released, the connection has a newer baton.
+            if self._baton:
                 self._take(reply)
+            if reply.error:
                 raise error_of(reply.error["code"], reply.error["message"])
         except BaseException as failure:
             self._lost = f"its COMMIT failed: {failure!r}"
@@ -89,14 +93,13 @@ class Session:
                 self._commit_in_doubt = request
             raise
         self._lost = None
-        self._take(reply)
 
     def rollback(self) -> None:
         self.release()
         self._commit_in_doubt = None
 
     def release(self) -> None:
-        """Ends the transaction. Until the next statement, `commit()` still settles one in doubt."""
+        """Ends the transaction. Until the next write, `commit()` still settles one in doubt."""
         self._notice_fork()
         baton, self._baton, self._lost = self._baton, None, None
         if baton is None:
@@ -191,7 +194,7 @@ class Session:
             reply = Reply(self._transport.send(request))
         except BaseException:
             if request.is_in_doubt:
-                self.memory.forget_counters()
+                self.memory.forget_baton()
             raise
         if len(reply.results) < len(pragmas) and baton is None:
             reply.baton = None  # It lacks them.

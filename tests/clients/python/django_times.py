@@ -59,6 +59,7 @@ for alias in connections:
 DAYS = ["year", "quarter", "month", "week", "day"]
 CLOCKS = ["hour", "minute", "second"]
 PARTS = [*DAYS, "iso_year", "week_day", "iso_week_day"]
+BEFORE = models.Window(functions.Lag("at"), order_by="id")
 ZONED = [
     *(functions.Extract("at", part) for part in PARTS + CLOCKS),
     *(functions.Trunc("at", part) for part in DAYS + CLOCKS),
@@ -69,6 +70,13 @@ ZONED = [
     functions.ExtractHour(functions.TruncQuarter("at")),
     functions.TruncDate(F("at") + timedelta(hours=5)),
 ]
+# Two conversions of zones around a window are refused.
+if sys.argv[2] == "UTC":
+    ZONED += [
+        functions.TruncDate("at") - functions.TruncDate(BEFORE),
+        functions.ExtractMonth(BEFORE),
+        F("at") - (BEFORE + timedelta(days=1)),
+    ]
 PLAIN = [
     *(functions.Extract("day", part) for part in PARTS),
     *(functions.Extract("clock", part) for part in CLOCKS),

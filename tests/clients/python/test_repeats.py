@@ -133,7 +133,7 @@ def test_a_statement_is_given_up_once_its_transaction_has_lost_the_lock(server: 
 
 
 @pytest.mark.parametrize(
-    "name", ["acme/../b", "acme%2F..%2Fb", "acme/%2e%2e/b", "..", "a#", "Ä", ""]
+    "name", ["acme/../b", "acme%2F..%2Fb", "acme/%2e%2e/b", "..", "a#", "\ta", "Ä", ""]
 )
 def test_a_url_that_could_lead_to_another_database_is_refused(name: str) -> None:
     with pytest.raises(sqlite3.InterfaceError):

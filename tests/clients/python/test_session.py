@@ -201,3 +201,26 @@ def test_regexp_works_in_a_statement_and_never_in_a_schema(db: Database) -> None
         with pytest.raises(sqlite3.OperationalError, match="(?i)regexp|non-deterministic"):
             connection.execute(sql)
     assert len(db.values()) == 4
+
+
+def test_a_read_does_not_make_commit_forget_a_block_in_doubt(db: Database) -> None:
+    connection = db.connect(retry_for=0)
+    db.proxy.faults = [Fault("COMMIT", is_delivered=False, status=502)]
+    with pytest.raises(tidewater.OutcomeUnknownError), connection:
+        connection.execute(INSERT, ["paid"])
+    with connection:
+        connection.execute("SELECT 1")
+    with pytest.raises(sqlite3.OperationalError) as raised:
+        connection.commit()
+    assert (raised.value.sqlite_errorname, db.values()) == ("CONFLICT", [])
+
+
+def test_an_upsert_that_only_updates_brings_back_no_stale_rowid(db: Database) -> None:
+    connection = db.connect(autocommit=True, retry_for=0)
+    connection.execute(INSERT, ["first"])
+    db.proxy.faults = [Fault("second", is_delivered=True)]
+    with pytest.raises(tidewater.OutcomeUnknownError):
+        connection.execute(INSERT, ["second"])
+    connection.execute("INSERT INTO t (rowid) VALUES (1) ON CONFLICT DO UPDATE SET a = 7")
+    with pytest.raises(sqlite3.OperationalError, match="last_insert_rowid"):
+        connection.execute("SELECT last_insert_rowid()")

@@ -25,8 +25,6 @@ class DatabaseCreation(BaseDatabaseCreation):  # type: ignore[misc]
 
     def _create_test_db(self, verbosity: int, autoclobber: bool, keepdb: bool = False) -> str:
         url = self._get_test_db_name()
-        if keepdb:
-            return url
         # Two hosts may be one cluster.
         live = self.connection.settings_dict["NAME"]
         if live and (Address(url).name or url) == (Address(live).name or live):
@@ -34,7 +32,8 @@ class DatabaseCreation(BaseDatabaseCreation):  # type: ignore[misc]
                 'the database in TEST["NAME"] is emptied, so it must have another name than that '
                 "in NAME"
             )
-        self._empty(url, asks=not autoclobber)
+        if not keepdb:
+            self._empty(url, asks=not autoclobber)
         return url
 
     def _destroy_test_db(self, test_database_name: str, verbosity: int) -> None:

@@ -110,8 +110,13 @@ def _moved_time(node: Any, compile: Callable[[object], tuple[str, Params]]) -> S
     kind = _type_of(time)
     if node.connector not in ("+", "-") or kind.endswith(_NUMBERS):
         return None
-    moved = times.moved_in_day if kind == "TimeField" else times.moved
-    return moved(_of(*compile(time)), node.connector, _of(*compile(duration)))
+    sign, operands = node.connector, (_of(*compile(time)), _of(*compile(duration)))
+    moved = (times.moved_in_day if kind == "TimeField" else times.moved)(
+        operands[0], sign, operands[1]
+    )
+    if kind != "unknown":
+        return moved
+    return times.fill(f"iif(typeof({{0}}) = 'text', {{2}}, {{0}} {sign} {{1}})", *operands, moved)
 
 
 def _type_of(node: Any) -> str:  # noqa: ANN401

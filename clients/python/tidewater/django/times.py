@@ -11,6 +11,7 @@ import zoneinfo
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
+from django.db import NotSupportedError
 from django.db.backends.utils import split_tzname_delta
 
 
@@ -43,8 +44,8 @@ _DAYS = {
 }
 _CLOCKS = {"hour": "%H:00:00", "minute": "%H:%M:00", "second": "%H:%M:%S"}
 _DAY_MICROS = 86_400_000_000
-# A longer operand is not repeated. The subquery that spares this can't be part of an index.
-_LONGEST_REPEATED = 600
+# Beyond these, a subquery names each operand once. It can't hold a window, or be part of an index.
+_MOST_CHARACTERS, _MOST_PARAMETERS = 1 << 20, 5000
 # No zone changes its offset before the first year, and after the second all follow a yearly rule.
 _FIRST_YEAR, _RULED_YEAR = 1840, 2090
 
@@ -53,9 +54,15 @@ def fill(template: str, *operands: Sql) -> Sql:
     """Puts the operands in for `{0}` and `{1}`, however often each occurs."""
     parts = re.split(r"\{(\d)\}", template.replace("%", "%%"))
     texts, places = parts[::2], [int(place) for place in parts[1::2]]
-    if any(
-        places.count(n) > 1 and len(it.text) > _LONGEST_REPEATED for n, it in enumerate(operands)
-    ):
+    repeated = [operands[n] for n in places]
+    is_large = sum(len(it.text) for it in repeated) > _MOST_CHARACTERS
+    has_many = sum(len(it.params) for it in repeated) > _MOST_PARAMETERS
+    if (is_large or has_many) and len(places) > len(operands):
+        if any(re.search(r"\bOVER\b", it.text, re.IGNORECASE) for it in operands):
+            raise NotSupportedError(
+                "this nests too many operations on times around a window: annotate the window's "
+                "value, and do the rest in Python"
+            )
         names = [f"operand{n}" for n in range(len(operands))]
         columns = ", ".join(f"{{{n}}} AS {name}" for n, name in enumerate(names))
         return fill(f"(SELECT {template.format(*names)} FROM (SELECT {columns}))", *operands)

@@ -22,6 +22,7 @@ cases! {
     loss_python_scripts_are_dropped_after_a_conflict_has_ended_the_transaction,
     loss_pythons_script_fails_in_silence_on_a_database_with_no_app,
     loss_refusal_of_pythons_libsql_is_hidden_from_a_script,
+    loss_script_of_pythons_libsql_is_hidden_if_its_token_is_refused fails with "was told 'saved'",
     promise_alter_column_is_a_syntax_error_from_python,
     promise_bodies_queued_on_one_http2_connection_get_bad_request,
     promise_http_stream_refuses_everything_after_a_failed_commit,
