@@ -76,12 +76,13 @@ fn import(remote: &Remote, create: &Create, file: &Path) -> Result<Value> {
     let begun = remote.post(&begin, json!({"region": create.region, "app": create.app}))?;
     let import = format!("{begin}/{}", begun["id"].as_str().unwrap_or_default());
     let sent = send_rows(remote, &source.connection, &begun, &import);
-    if let Err(error) = source.check_unchanged().and(sent) {
+    let batches = source.check_unchanged().and(sent).map_err(|error| {
         // If this doesn't arrive, the cluster gives up by itself a minute later.
         _ = remote.call(Method::DELETE, &import, None);
-        return Err(error.context(format!("{} was not imported", file.display())));
-    }
-    Ok(insist(remote, || remote.request(Method::PUT, &import))?.json()?)
+        error.context(format!("{} was not imported", file.display()))
+    })?;
+    let finish = format!("{import}?batches={batches}");
+    Ok(insist(remote, || remote.request(Method::PUT, &finish))?.json()?)
 }
 
 /// For the calls that are safe to repeat, so that an import outlasts a lake node.
@@ -101,7 +102,8 @@ fn until_known<T>(time: Duration, call: impl FnMut() -> Result<T, Failure>) -> R
         .map_err(|last| unknown.filter(|_| last.is_transient()).unwrap_or(last))
 }
 
-fn send_rows(remote: &Remote, file: &Connection, begun: &Value, import: &str) -> Result<()> {
+/// Returns how many batches it has sent.
+fn send_rows(remote: &Remote, file: &Connection, begun: &Value, import: &str) -> Result<u64> {
     // A temporary file, since it gets the rows too.
     let app = Connection::open("")?;
     let statements = |part: &str| list(&begun[part]).iter().filter_map(Value::as_str);
@@ -129,7 +131,7 @@ fn send_rows(remote: &Remote, file: &Connection, begun: &Value, import: &str) ->
     let sent = sent.and_then(|()| last.try_for_each(|it| batches.push(it)));
     let sent = sent.and_then(|()| batches.flush());
     progress.finish_and_clear();
-    sent.map_err(|error| refusal.unwrap_or_else(|| error.into()))
+    sent.map(|()| number).map_err(|error| refusal.unwrap_or_else(|| error.into()))
 }
 
 fn database_and_moment(text: &str) -> Result<(String, String)> {
