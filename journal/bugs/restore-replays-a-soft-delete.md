@@ -7,6 +7,8 @@
   only in every row, and with values that differ, as a backfill does.
 - **Tried and dropped:** Asking about every column that the moment had. An existing case rightly wants a plain backfill to pass. On paper,
   sparing any column that was all NULL. That is just how `deleted_at` looks where nobody had deleted anything.
-- **Cost and limits:** A backfill with one constant needs `--with-release`. A release that marks every row of an all-NULL column, each
-  with a value of its own, can't be told from a backfill, and passes.
+- **Wrong guess:** That the values alone tell the two apart. A tester copied `updated_at` into the mark, with a `WHERE` that was true of
+  every row. So a fill whose `UPDATE` picks its rows is no backfill either.
+- **Cost and limits:** A backfill with one constant, or with such a `WHERE`, needs `--with-release`. A release that marks every row of an
+  all-NULL column with a value of its own, and has no `WHERE`, is the same SQL as a backfill, and passes.
 - **Tests:** `loss_restore_replays_a_soft_delete_unasked`, `loss_restore_replays_a_release_that_filled_blanks`.

@@ -4,6 +4,7 @@
 
 use crate::counterparts::{Counterparts, rowid_of, shared_key};
 use crate::file::OpenFile;
+use crate::moves::fills::Fills;
 use crate::moves::proof::{Blanks, Side, keeps_values};
 use crate::moves::swaps::Swap;
 use crate::moves::{Shortfall, moves_between, shortfalls};
@@ -260,7 +261,7 @@ impl Carried {
                     [&earlier[&from], &after],
                     &earlier,
                     &migrated.touched,
-                    (namesakes, &effects),
+                    (namesakes, &effects, &app.version(stop).expect("it is a stop").sql),
                 )?;
                 release.doubt_updates(&effects);
                 if let Some(spare) = spare.filter(|_| release.overwrites_any(&refilled)) {
@@ -434,7 +435,7 @@ impl ReleaseReport {
         [before, after]: [&Stop; 2],
         earlier: &Earlier,
         touched: &BTreeSet<TableId>,
-        (namesakes, effects): (&[Namesake], &Effects),
+        (namesakes, effects, sql): (&[Namesake], &Effects, &str),
     ) -> Result<()> {
         let moment = earlier.values().min_by_key(|it| it.version).unwrap_or(before);
         for (stored, new) in compared(after, touched).map_err(failed)? {
@@ -453,7 +454,8 @@ impl ReleaseReport {
                     as_tree(before, old).map_err(failed)?
                 };
                 let sides = [(&before.file.connection, old), (&after.file.connection, new)];
-                kept = effect.follow(sides, &pairs, &moment.columns_among(old))?;
+                let fills = Fills { had: moment.columns_among(old), sql };
+                kept = effect.follow(sides, &pairs, &fills)?;
                 // A row that is only a key has no other value to be known by, but stays unlike the rest.
                 let is_only_a_key = |it: &Table| it.columns.len() == 1 && it.primary_key.len() == 1;
                 if effect.drops_rows
@@ -537,25 +539,24 @@ impl TableReport {
         self.last_names.iter().chain([&self.table]).map(String::as_str)
     }
 
-    /// Looks for each old row among the new ones, and returns how many are there. In the old columns that
-    /// the moment `had`, even a NULL is a value that may be lost.
+    /// Looks for each old row among the new ones, and returns how many are there.
     fn follow(
         &mut self,
         sides: [(&Connection, &Table); 2],
         namesakes: &[[ColumnId; 2]],
-        had: &[ColumnId],
+        fills: &Fills<'_>,
     ) -> Result<u64> {
         let [(_, old), (_, new)] = sides;
         let key = shared_key(old, new);
         if new.id.belongs_to_app() || rowid_of(new).is_none() {
-            return self.follow_by(key, sides, namesakes, had);
+            return self.follow_by(key, sides, namesakes, fills);
         }
         // No release numbers an own table anew, and a cascade may change its keys. But a trigger that
         // deletes a row and inserts it again gives it another rowid.
         let mut by_key = self.clone();
-        let kept = self.follow_by(&[], sides, namesakes, had)?;
+        let kept = self.follow_by(&[], sides, namesakes, fills)?;
         if !key.is_empty() && self.updated + self.deleted > 0 {
-            let kept = by_key.follow_by(key, sides, namesakes, had)?;
+            let kept = by_key.follow_by(key, sides, namesakes, fills)?;
             if by_key.deleted == 0 {
                 *self = by_key;
                 return Ok(kept);
@@ -569,7 +570,7 @@ impl TableReport {
         key: &[ColumnId],
         [(before, old), (after, new)]: [(&Connection, &Table); 2],
         namesakes: &[[ColumnId; 2]],
-        had: &[ColumnId],
+        fills: &Fills<'_>,
     ) -> Result<u64> {
         let columns: Vec<_> = new.columns.iter().filter(|it| it.generated.is_none()).collect();
         let in_old = |id: ColumnId| old.columns.iter().find(|it| it.id == id);
@@ -621,7 +622,7 @@ impl TableReport {
                 } else if was != now {
                     differs = true;
                     let is_value = was != ValueRef::Null
-                        || old_columns[place].is_some_and(|it| had.contains(&it.id));
+                        || old_columns[place].is_some_and(|it| fills.had.contains(&it.id));
                     overwritten.extend(is_value.then_some(place));
                 }
             }
@@ -638,7 +639,7 @@ impl TableReport {
         }
         for at in overwritten.clone() {
             if let Some(was) = old_columns[at]
-                && is_backfilled([(before, old, was), (after, new, columns[at])])?
+                && fills.is_backfill([(before, old, was), (after, new, columns[at])])?
             {
                 overwritten.remove(&at);
             }
@@ -657,7 +658,8 @@ impl TableReport {
         {
             let old = Side { file: before, table: old, column: was, key: &old_key };
             let new = Side { file: after, table: new, column, key: &new_key };
-            let blanks = if had.contains(&was.id) { Blanks::AreValues } else { Blanks::AreNothing };
+            let blanks =
+                if fills.had.contains(&was.id) { Blanks::AreValues } else { Blanks::AreNothing };
             self.loses = self.loses || !keeps_values([old, new], &lasting, 0, blanks)?;
         }
         self.drops_rows = deleted.values().any(|count| *count > 0);
@@ -676,18 +678,6 @@ fn last_names<'a>(
     }
     let tables = last.tables.iter().filter(|it| ids.contains(&it.id));
     tables.map(|it| owner_name(it).into()).collect()
-}
-
-/// Whether a column that had no values has been computed for every row. A mark such as a soft delete's is
-/// the same in all rows, or missing from some.
-fn is_backfilled([old, new]: [(&Connection, &Table, &Column); 2]) -> Result<bool> {
-    let holds = |(file, table, column): (&Connection, &Table, &Column), test: &str| {
-        let (column, table) = (name(column), quote(&table.name));
-        let sql = format!("SELECT {test} FROM (SELECT {column} AS cell FROM {table} NOT INDEXED)");
-        file.query_row(&sql, [], |row| row.get::<_, bool>(0)).map_err(failed)
-    };
-    Ok(holds(old, "count(cell) = 0")?
-        && holds(new, "count(cell) = count(*) AND min(cell) IS NOT max(cell)")?)
 }
 
 fn blank_keys((file, table): (&Connection, &Table)) -> Result<u64> {

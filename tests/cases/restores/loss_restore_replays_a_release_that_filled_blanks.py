@@ -13,6 +13,8 @@ CASES = {
     "null-to-zero": ("NULL", "0", ["UPDATE jobs SET mark = 0 WHERE mark IS NULL"], True),
     "empty-to-null": ("''", "'x'", ["UPDATE jobs SET mark = nullif(mark, '')"], True),
     "backfill": ("NULL", "NULL", ["UPDATE jobs SET mark = price * 100"], False),
+    "rest": ("NULL", "NULL", ["UPDATE jobs SET mark = id WHERE jobs.mark IS NULL"], False),
+    "picked": ("NULL", "NULL", ["UPDATE jobs SET (price, mark) = (price, id) WHERE id"], True),
     "new-column": ("NULL", "1", ["ALTER TABLE jobs ADD due", "UPDATE jobs SET due = 7"], False),
     "converted": ("NULL", "0", ["UPDATE jobs SET mark = mark * 9, price = price * 9"], False),
 }

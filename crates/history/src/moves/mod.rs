@@ -1,6 +1,7 @@
 //! Checks that the values of a [`Move`] have [arrived](arrival) in the tables that they were copied to.
 
 mod arrival;
+pub mod fills;
 pub mod proof;
 pub mod swaps;
 

@@ -35,6 +35,7 @@ cases! {
     loss_reseed_takes_record_whose_parts_are_gone,
     loss_reseed_with_yes_drops_a_backups_catalog_for_one_empty_database,
     loss_restart_forgets_that_a_group_rests_on_a_copy_and_an_empty_folder,
+    loss_restore_replays_a_soft_delete_that_copies_another_column,
     loss_restore_replays_a_soft_delete_unasked,
     loss_spare_ends_the_wait_of_a_group_on_copied_folders,
     loss_staged_cluster_of_0_4_0_does_not_open_whole,
