@@ -44,6 +44,7 @@ struct Shared {
     withdrawals: AtomicU64,
     recorder: OnceLock<Box<Recorder>>,
     clock: OnceLock<Box<dyn Fn() -> Timestamp + Send + Sync>>,
+    catalogs_clock: OnceLock<Box<dyn Fn() -> Timestamp + Send + Sync>>,
 }
 
 /// Puts a caller's query of an app, at a moment, in the audit trail.
@@ -135,6 +136,7 @@ impl Authority {
             withdrawals: AtomicU64::new(0),
             recorder: OnceLock::new(),
             clock: OnceLock::new(),
+            catalogs_clock: OnceLock::new(),
         })))
     }
 
@@ -251,6 +253,11 @@ impl Authority {
         self.0.clock.get_or_init(|| Box::new(clock));
     }
 
+    /// Gives it the catalog's time, by which 0.3.1 dated a database's tokens, even where that is doubted.
+    pub fn tell_catalogs_time_with(&self, clock: impl Fn() -> Timestamp + Send + Sync + 'static) {
+        self.0.catalogs_clock.get_or_init(|| Box::new(clock));
+    }
+
     /// The cluster's time, or this machine's in a command that signs with the keys at hand.
     pub fn now(&self) -> Timestamp {
         // Own clock: such a command has no other.
@@ -266,8 +273,9 @@ impl Authority {
 
     /// Up to 0.3.1 a database's tokens were revoked by their dates, which one that is dated ahead outlives.
     fn check_date(&self, grant: &Grant) -> Result<()> {
+        let now = self.0.catalogs_clock.get().map_or_else(|| self.now(), |clock| clock());
         let goes_by_date = grant.scope.database().is_some() && grant.follows.is_none();
-        if goes_by_date && grant.issued_at > self.now().plus(MOST_AHEAD) {
+        if goes_by_date && grant.issued_at > now.plus(MOST_AHEAD) {
             return Err(refused(&format!("this token is dated ahead, at {}", grant.issued_at)));
         }
         Ok(())

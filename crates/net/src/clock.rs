@@ -28,11 +28,17 @@ pub(crate) struct Measurements {
     median: Option<Interval>,
     /// The same, even if it is too far ahead to follow.
     undoubted: Option<Interval>,
+    /// While the median is doubted, that of the clocks of this node's own region.
+    of_neighbours: Option<Interval>,
     /// What [`slewed_micros`] read when they were last brought up to date.
     slewed_micros: i64,
 }
 
 impl Measurements {
+    fn is_doubting(&self) -> bool {
+        self.median.is_none() && self.undoubted.is_some()
+    }
+
     fn as_of_now(&self, known: Interval) -> Interval {
         known.moved_to(boot_clock()).allowing_for_slew(slewed_micros() - self.slewed_micros)
     }
@@ -82,6 +88,13 @@ impl Net {
         }
     }
 
+    /// The time by which tokens expire and calls are audited. A node that doubts the catalog's clocks can't
+    /// tell from them whether they are fast or its own is slow, so it goes by most of its region's edges.
+    pub fn likely_now(&self) -> Timestamp {
+        let (time, own) = (self.0.time.lock(), Timestamp::now());
+        time.median.or(time.of_neighbours).map_or(own, |known| time.as_of_now(known).correct(own))
+    }
+
     /// The time by which 0.3.1's catalog dated tokens, even if this node doesn't follow that.
     pub fn now_at_the_catalog(&self) -> Timestamp {
         let (time, own) = (self.0.time.lock(), Timestamp::now());
@@ -111,6 +124,9 @@ impl Net {
         for round in 0.. {
             let mut nodes = self.stand_ins();
             nodes.extend(self.catalog_voters());
+            if self.0.time.lock().is_doubting() {
+                nodes.extend(self.neighbours(self.me()));
+            }
             for node in nodes {
                 tokio::spawn(self.clone().ask_time(node));
             }
@@ -123,6 +139,7 @@ impl Net {
         let (patience, asked) = (ANSWER_TIME + 4 * self.round_trip(node), boot_clock());
         let answer = self.call::<_, Answer>(node, Service::Clock, &(), patience).await;
         let (Ok((theirs, voters)), config) = (answer, self.config()) else { return };
+        let neighbours = Vec::from_iter(self.neighbours(self.me()).into_iter().map(|id| (id, "")));
         let mut time = self.0.time.lock();
         let (now, slewed) = (boot_clock(), slewed_micros());
         let gained = slewed - std::mem::replace(&mut time.slewed_micros, slewed);
@@ -134,5 +151,7 @@ impl Net {
         let voters: Vec<_> = voters.into_iter().map(|id| (id, region(id))).collect();
         time.median = time.clocks.measure(&voters, now, Timestamp::now());
         time.undoubted = time.clocks.median(&voters, now, Timestamp(i64::MAX));
+        let of_neighbours = time.clocks.median(&neighbours, now, Timestamp(i64::MAX));
+        time.of_neighbours = of_neighbours.filter(|_| time.is_doubting());
     }
 }

@@ -94,7 +94,9 @@ async fn start(net: Net) -> Result<Option<Running>> {
     net.check_version()?;
     let crashes = tidewater_engine::remember_crashes(&net.my_config().dir)?;
     let (authority, timed) = (Authority::open(&net.config())?, net.clone());
-    authority.tell_time_with(move || timed.now_at_the_catalog());
+    authority.tell_time_with(move || timed.likely_now());
+    let timed = net.clone();
+    authority.tell_catalogs_time_with(move || timed.now_at_the_catalog());
     let is_edge = net.my_config().role == Role::Edge;
     let edge = is_edge.then(|| tidewater_edge::start(net.clone())).transpose()?;
     let local = edge.as_ref().map(|edge| edge.local.clone()).unwrap_or_default();
@@ -118,8 +120,7 @@ async fn start(net: Net) -> Result<Option<Running>> {
     let queries = tidewater_analytics::PostgresQueries::default();
     control.report_crashes(crashes);
     let timed = net.clone();
-    let mut routes =
-        control.routes().merge(tidewater_console::routes(move || timed.now_at_the_catalog()));
+    let mut routes = control.routes().merge(tidewater_console::routes(move || timed.likely_now()));
     if net.my_config().role == Role::Lake {
         let store = tidewater_store::connect(&net).await?;
         tidewater_lake::check_head_version(&net, &*store).await?;

@@ -164,7 +164,7 @@ impl Audit {
     /// Dates a new entry by the cluster's time. One that is recorded again keeps its date.
     fn date(&self, entry: &mut Entry) {
         if entry.id.is_empty() {
-            let time = self.0.router.net().now_at_the_catalog();
+            let time = self.0.router.net().likely_now();
             entry.id = format!("{}{:08x}", first_id_at(time), rand::random::<u32>());
             entry.time = time.to_string();
         }
