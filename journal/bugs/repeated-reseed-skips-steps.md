@@ -11,6 +11,8 @@
 - **Tried and dropped:** On paper, storing the groups that owe the first step. A backup can bring such a note back, and it would then end a
   database whose delete is still in a buffer. Also skipping generations in every run, since libSQL's files can pass only so many. The
   catalog can't keep the plan, as a reseed may replace it.
+- **Wrong guess:** That only a reseed which has stopped a group itself needs finishing. A tester showed that groups which were put back
+  stay stopped just the same. So any reseed is finished within 15 minutes of its last pulse, and only later does that condition apply.
 - **Cost and limits:** The committer's node asks the store for one object every 30 s. It never discards writes, so a reseed that needs
   consent still waits for its operator.
 - **Tests:** `wrong_repeated_reseed_leaves_a_homeless_database_live_in_the_lake`,

@@ -21,6 +21,8 @@ const PULSE: &str = "reseeding/pulse";
 const PULSE_TIME: Duration = Duration::from_secs(10);
 /// A reseed that has had no pulse for this long has ended, or has died with its node.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+/// An older pulse may have come back with a backup, so it counts only if a reseed has left a group stopped.
+const RESUMED_WITHIN: Duration = Duration::from_secs(15 * 60);
 const LOOK_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
@@ -111,7 +113,7 @@ fn unstored(error: object_store::Error) -> Error {
 }
 
 impl History {
-    /// The committer's node finishes a reseed that has left groups stopped. It has no consent to discard
+    /// The committer's node finishes a reseed that was interrupted. It has no consent to discard
     /// writes, so a reseed that needs that goes on waiting for its operator.
     pub(crate) async fn keep_finishing_reseeds(self) {
         loop {
@@ -136,10 +138,12 @@ impl History {
         if lake.now().since(pulse) < ABANDONED_AFTER || lake.is_behind().await? {
             return Ok(());
         }
-        let ended = control.ended_groups().await.unwrap_or_default();
-        let groups = control.find_groups(&ended, None).await?;
-        if groups.iter().all(|(_, status)| status.rift != Some(Rift::Reseeding)) {
-            return Plan::open(lake).await?.close().await;
+        if lake.now().since(pulse) > RESUMED_WITHIN {
+            let ended = control.ended_groups().await.unwrap_or_default();
+            let groups = control.find_groups(&ended, None).await?;
+            if groups.iter().all(|(_, status)| status.rift != Some(Rift::Reseeding)) {
+                return Plan::open(lake).await?.close().await;
+            }
         }
         tracing::warn!("finishing a reseed that was interrupted");
         run(self.clone(), Options::default()).await.map(drop)
