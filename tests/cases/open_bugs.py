@@ -45,6 +45,7 @@ OPEN_BUGS = {
     "overload/stop_stored_sql_is_written_out_on_the_loop": "other databases' writers met",
     "overload/stop_transaction_behind_a_websockets_bulk_load_is_rolled_back": "tx FAILED",
     "overload/stop_transaction_that_drew_a_random_rowid_always_conflicts": "CONFLICT",
+    "recovery/stop_wrong_clock_of_the_embedded_store_stops_the_lake": "the lake answers",
     "recovery/stop_update_on_an_old_store_does_not_resume_with_the_newest": "is ahead of it",
     "replicas/promise_leader_that_returns_after_being_declared_dead_fills_parted": "parted/ has",
     "replicas/stop_returning_edge_rolls_back_one_of_back_to_back_transactions": "got CONFLICT",

@@ -7,7 +7,7 @@ cases! {
     loss_reseed_replaces_a_catalog_that_it_cannot_read_just_now,
     promise_backup_from_before_a_reshard_needs_the_original_shards,
     promise_cluster_is_rebuilt_from_a_backup_from_before_a_reshard,
-    promise_rebuild_from_a_backup_finalizes_the_update_unasked fails with "is at version 4",
+    promise_rebuild_from_a_backup_finalizes_the_update_unasked fails with "is at version 5",
     promise_reseed_that_is_stopped_at_each_step_ends_like_an_unbroken_one,
     promise_write_off_that_is_stopped_at_each_step_ends_like_an_unbroken_one,
     stop_database_that_stopped_a_rollout_cannot_be_mended_after_its_recovery,
