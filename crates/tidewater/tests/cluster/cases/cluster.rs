@@ -1,7 +1,6 @@
 //! The cases in `tests/cases/cluster`.
 
 cases! {
-    promise_clients_of_an_earlier_version_carry_on_after_the_update,
     loss_longer_retention_is_ignored_and_history_expires,
     loss_one_lake_nodes_shorter_retention_expires_history,
     loss_one_regions_fast_clocks_expire_history,

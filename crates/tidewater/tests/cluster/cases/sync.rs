@@ -11,6 +11,7 @@ cases! {
     loss_replicas_write_is_applied_though_it_gets_unavailable,
     loss_retry_of_a_dependent_transaction_overwrites_another_writers_row,
     loss_users_delete_in_a_dropped_table_removes_another_users_row,
+    promise_clients_of_an_earlier_version_carry_on_after_the_update,
     promise_phones_pull_exactly_the_homes_rows,
     promise_push_that_gets_an_error_has_applied_its_first_transactions,
     promise_pushes_apply_once_or_are_rejected,
