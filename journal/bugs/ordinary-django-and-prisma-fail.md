@@ -21,8 +21,9 @@ Now only SQL of over 1 MB does, and that is refused if it has a window.
 **`REGEXP`.** SQLite has none, and Django and SQLAlchemy each add Python's. A home now has one, for statements only: a schema that used it would not work in an export or on a phone.
 A search can't be interrupted, so one whose pattern and text are both large is refused. Translating patterns to `GLOB` in the client was dropped, as most have no such form.
 
-**Prisma's stock adapter is beyond any server.** `mapDriverError` in `@prisma/adapter-libsql` picks a constraint's kind only by `rawCode`, on the error or its cause. Over HTTP, `@libsql/client` 0.18 builds
-the error with `rawCode` undefined, and its cause with only the reply's `message` and `code`. So no reply sets it. The error is loud.
+**Prisma's stock adapter is beyond any server.** `mapDriverError` in `@prisma/adapter-libsql` picks a constraint's kind only by `rawCode`, on the error or its cause. Version 7.10.1 loads its own `@libsql/client` 0.17.4, which over HTTP builds
+the error with `rawCode` undefined. The cause has only the reply's `message` and `code`, and the rest of a body, even under another status than 200, goes to a field that is never read.
+So no reply sets it. This is from the source, and an independent reader, which was a model, agreed. The error is loud.
 
 **Tests.** `tests/clients/dialect/run` runs SQLAlchemy's own suite, in which 1,300 tests pass. `django_times.py` in `tests/clients/python` compares about 200 queries with Django's own backend, across changes of the clocks. Also `prisma.test.js`, and the cases `stop_django*`,
 `wrong_djangos_raw_cursor` and `promise_packages_client_sends_queued` in `tests/cases/clients`. `stop_prisma_cannot_tell_a_duplicate_key` shows the stock adapter, and is expected to fail.

@@ -33,7 +33,7 @@ by its repository's tags only 0.5.21 ever sent 0.9.22. So that one version count
 
 ## What is beyond any server
 
-Each row has two runs that need different outcomes, and whose requests are the same.
+Each row claims two runs that need different outcomes, and whose requests are the same. An independent reader, which was a model, found that only the second has a recorded proof.
 
 | One run | The other | Basis |
 | --- | --- | --- |
@@ -42,7 +42,16 @@ Each row has two runs that need different outcomes, and whose requests are the s
 | A replica of Python's `libsql` 0.1.9 runs a script | One of Node's `libsql` 0.5.20 does | Both name 0.9.21, and a script is sent by the library's own code. Recorded for today's versions, whose scripts differ only in that header, and read from the tags for these |
 | A script gets a proxy's error | No script | The server sees neither |
 
-A script is also still hidden if it is refused before its body is read, as for a token that has expired. That could perhaps be mended, with a reply of status 200.
+What they lack, row by row:
+
+1. It rests on the client's source. The two runs were not recorded side by side, and neither malformed replies nor a broken connection were tried. It is plausible, and not proved.
+2. The recordings match only because the proxy drops Python's first reply. With no fault, Python asks for `info` once and Node twice. So no server can fix every run, but an ordinary one differs.
+   Counting those requests can't serve, as a balancer may send them to two nodes, and they name no client.
+3. Neither version was run. This is an open limit, and not a proof.
+4. It holds only for a proxy that never passes the script on. That the later `commit()` sends nothing is from the source.
+
+A script is also still hidden if it is refused before its body is read, as for a token that has expired. That is not beyond a server, and is open:
+`loss_script_of_pythons_libsql_is_hidden_if_its_token_is_refused`.
 
 **Cost.** Each node reads the catalog twice or three times every 5 s. The client's requests ask the home about their database once a second.
 

@@ -51,14 +51,15 @@ with tempfile.TemporaryDirectory() as scratch:
             c.rows(db, "CREATE TABLE t(a)")
         assert write(c, "plain-older") == "ok" and "--allow" in write(c, "plain-newer")
         c.cli("db", "python-libsql", "plain-older", "--refuse").check_returncode()
-        assert until(lambda: "--allow" in write(c, "plain-older"), 30)
+        assert "--allow" in write(c, "plain-older")
         said = write(c, "newer")
         assert "package `tidewater`" in said and c.rows("newer", "SELECT * FROM t") == [], said
         assert until(lambda: write(c, "older") == "ok" and users(c) == ["older"], 30)
 
         c.cli("schema", "python-libsql", "newer", "--allow").check_returncode()
-        assert until(lambda: write(c, "newer") == "ok", 30)
+        assert write(c, "newer") == "ok"
         c.cli("schema", "python-libsql", "older", "--refuse").check_returncode()
-        assert until(lambda: "package `tidewater`" in write(c, "older"), 30)
+        assert "package `tidewater`" in write(c, "older")
         assert "NOT_FOUND" in c.cli("schema", "python-libsql", "none", "--allow").stderr
-        finish(until(lambda: users(c) == ["newer"], 30), f"status names {users(c)}")
+        # A use is noted in the background.
+        finish(until(lambda: users(c) == ["newer"], 10), f"status names {users(c)}")
