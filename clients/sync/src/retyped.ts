@@ -131,8 +131,11 @@ class Uses {
   }
 
   private mayBeColumn(at: number): boolean {
-    const isName = nameIn(this.tokens[at]) !== undefined && !/^[(.]$/.test(this.word(at + 1));
-    return isName && !/^(AS|COLLATE|OVER)$/.test(this.word(at - 1));
+    const word = this.word(at);
+    if (nameIn(this.tokens[at]) === undefined || /^[(.]$/.test(this.word(at + 1))) return false;
+    if ([CLAUSES, GROUPING, OPERATORS].some((it) => it.has(word))) return false;
+    // What follows a value is an alias, or a keyword such as DESC.
+    return !/^(AS|COLLATE|OVER)$/.test(this.word(at - 1)) && !this.endsValue(at - 1);
   }
 
   /** The name that ends here, with its table's. */
@@ -194,8 +197,9 @@ class Uses {
     if (/^(FROM|JOIN|INTO|UPDATE|WITH|USING)$/.test(clause)) return false;
     if (/^(ORDER|GROUP)$/.test(clause) && this.isCompound(first)) return false;
     if (this.isResult(first, last)) return this.isOperand(within);
-    // This is an alias with no AS before it.
-    if (clause === "SELECT" && this.endsValue(first - 1)) return false;
+    if (/^(THEN|ELSE)$/.test(before) && /^(WHEN|ELSE|END)$/.test(after)) {
+      return this.isConverted(this.edgeOfCase(first, -1), this.edgeOfCase(last, 1));
+    }
     if (clause === "SET") {
       const isTarget = (at: number) => /^(SET|,)$/.test(this.word(at - 1));
       const isValue = before === "=" && isTarget(first - 2) && (!after || AFTER_RESULT.has(after));
@@ -218,6 +222,15 @@ class Uses {
     return (
       !/^(EXISTS|AS|MATERIALIZED)$/.test(before) && this.isConverted(open, this.tokens[open].close!)
     );
+  }
+
+  /** The CASE before a token, or the END after it, of the expression that it stands in. */
+  private edgeOfCase(at: number, step: 1 | -1): number {
+    for (let depth = 0; depth >= 0 && this.tokens[at + step];) {
+      at += step;
+      depth += step * (Number(this.word(at) === "CASE") - Number(this.word(at) === "END"));
+    }
+    return at;
   }
 
   private endsValue(at: number): boolean {

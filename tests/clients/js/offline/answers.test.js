@@ -78,6 +78,39 @@ test("a phone's writes pick the rows that they would at the home", async () => {
   await failsWith(phone.execute(unclear), "NOT_SYNCABLE");
 });
 
+test("a retyped column may stand anywhere in a statement, and be named as a keyword", async () => {
+  const make = async () => {
+    const home =
+      await workspace(`CREATE TABLE n(id TEXT PRIMARY KEY, n TEXT, "desc" TEXT, "order" TEXT);
+      CREATE UNIQUE INDEX one_n ON n(n)`);
+    await home.office("INSERT INTO n VALUES ('a', '007', '9', '1'), ('b', '30', '10', '01')");
+    const retype = (/** @type {string} */ it) =>
+      `ALTER TABLE n ALTER COLUMN "${it}" TO "${it}" INT;`;
+    await home.publish(["n", "desc", "order"].map(retype).join(""));
+    return home;
+  };
+  const [home, twin] = [await make(), await make()];
+  const phone = await home.syncedPhone({ version: 2 });
+  for (const sql of [
+    `SELECT id FROM n ORDER BY "desc" DESC NULLS LAST, id DESC`,
+    `SELECT count(*), count(DISTINCT "order") FROM n GROUP BY "order" HAVING "order" = 1`,
+    `SELECT n n, CASE WHEN n > 8 THEN n ELSE "desc" END FROM n WHERE n.n IS NOT DISTINCT FROM 7`,
+    "SELECT id FROM n WHERE (n, id) > (8, 'a') OR -n > 0 OR n NOT IN (7, 30)",
+    "SELECT sum(n) FILTER (WHERE n > 8), group_concat(n), json_array(n) FROM n WHERE id = 'b'",
+    'SELECT sum(n) OVER w FROM n WINDOW w AS (PARTITION BY "order" ORDER BY n)',
+    "SELECT count(*) FROM (SELECT n FROM n WHERE n < 8 UNION ALL SELECT 'x' ORDER BY n)",
+    `SELECT id FROM n WHERE CASE WHEN id = 'a' THEN n ELSE "desc" END < 8`,
+    "SELECT (SELECT n FROM n WHERE id = 'a'), (SELECT n FROM n WHERE id = 'a') < 8",
+    "SELECT x.id FROM n x, n y WHERE x.n < y.n",
+    "SELECT id FROM n INDEXED BY one_n WHERE n > 8 LIMIT 5",
+    "INSERT INTO n(id, n) VALUES ('c', 40) ON CONFLICT(n) DO UPDATE SET n = n + 1 RETURNING n",
+    `UPDATE n SET (n, "desc") = (n + 100, 3) WHERE n < 8 RETURNING id, n`,
+    `UPDATE n AS x SET "desc" = y.n FROM n y WHERE y.n > x.n AND y.n > 100 RETURNING id`,
+  ]) {
+    assert.deepEqual(await phone.rows(sql), await twin.office(sql), sql);
+  }
+});
+
 test("a check on a retyped column takes and refuses what the home's does", async () => {
   const home = await workspace("CREATE TABLE t(id TEXT PRIMARY KEY, n TEXT)");
   await home.office("INSERT INTO t VALUES ('a', '7')");
