@@ -23,6 +23,7 @@ use tidewater_model::{DbId, GroupId, NodeId};
 
 /// The promised bound on lag.
 const LAG_SECONDS: f64 = 30.0;
+const SHORTEST_ERASURE: std::time::Duration = std::time::Duration::from_secs(300);
 const LOW_DISK: ByteSize = ByteSize::gib(1);
 
 #[derive(Debug, PartialEq, Serialize)]
@@ -142,7 +143,7 @@ impl Control {
         let checkups = join_all(checkups.collect::<Vec<_>>());
         let versions = self.versions_of(config.nodes.iter().map(|node| node.id).collect());
         let shortages = join_all(Vec::from_iter(peers.iter().map(|id| self.shortages_of(*id))));
-        let (survey, mut up, troubles, checkups, versions, shortages) = futures::join!(
+        let (mut survey, mut up, troubles, checkups, versions, shortages) = futures::join!(
             survey,
             self.nodes_up(&config),
             self.troubles(),
@@ -173,6 +174,12 @@ impl Control {
         );
         problems
             .extend(overdue.map(|what| Problem { what, remedy: "mend what it waits for".into() }));
+        // A living member keeps its copy of a group that was written off, and owes that group nothing.
+        let is_needed = |group: &GroupId| !self.router().is_written_off(*group);
+        for (_, node) in survey.nodes.iter_mut().filter(|(id, _)| !layout.is_dead(**id)) {
+            node.groups.retain(is_needed);
+            node.coming_back.retain(|(group, _)| is_needed(group));
+        }
         let mut findings = Findings {
             config: &config,
             layout,
@@ -454,6 +461,12 @@ impl Findings<'_> {
             self.checkups.iter().filter_map(|(id, it)| Some((*id, it.profile.as_ref()?)));
         for (what, remedy) in settings::remarks(&profiles.collect()) {
             self.warnings.push(Problem { what, remedy: remedy.into() });
+        }
+        if self.config.lake.erase_time() < SHORTEST_ERASURE {
+            self.warnings.push(Problem {
+                what: "`lake.erase_seconds` is shorter than an erasure may take".into(),
+                remedy: format!("raise it to at least {}", SHORTEST_ERASURE.as_secs()),
+            });
         }
     }
 

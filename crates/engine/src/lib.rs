@@ -17,6 +17,7 @@ mod copy;
 mod crashes;
 mod creation;
 mod draft;
+mod earlier_types;
 mod emptiness;
 mod engine;
 mod examination;
@@ -69,6 +70,7 @@ pub use rewrite::{NewPages, Rewrite};
 pub use scratch::{Scratch, ScratchFile, SpilledChanges};
 pub use side::epoch_of;
 
+pub use pragmas::PASS_BACK;
 pub use sqlite::{bound_statement_memory, is_containing_panics, prefetch};
 pub use tidewater_schema::{App, not_rolled_out};
 pub use tidewater_sqlite::stack::with_full_depth;

@@ -1,9 +1,9 @@
 //! Measures this node against the cluster's time. See [`tidewater_model::clock`].
 
+use crate::boot_clock::{boot_clock, slewed_micros};
 use crate::{Net, Service};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rustix::time::{ClockId, clock_gettime};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::clock::{Clocks, Interval, Uncertainty};
@@ -20,12 +20,6 @@ const CALLS_AT_ONCE: usize = 256;
 /// A node's own clock, and the catalog's voters if it has been told them.
 type Answer = (Timestamp, Option<Vec<NodeId>>);
 
-/// The time since the machine started. Unlike an `Instant`, it counts a suspension, as the clocks of
-/// other machines do.
-pub fn boot_clock() -> Duration {
-    clock_gettime(ClockId::Boottime).try_into().expect("a time above zero")
-}
-
 /// All are kept against the [`boot_clock`].
 #[derive(Default)]
 pub(crate) struct Measurements {
@@ -34,6 +28,14 @@ pub(crate) struct Measurements {
     median: Option<Interval>,
     /// The same, even if it is too far ahead to follow.
     undoubted: Option<Interval>,
+    /// What [`slewed_micros`] read when they were last brought up to date.
+    slewed_micros: i64,
+}
+
+impl Measurements {
+    fn as_of_now(&self, known: Interval) -> Interval {
+        known.moved_to(boot_clock()).allowing_for_slew(slewed_micros() - self.slewed_micros)
+    }
 }
 
 impl Net {
@@ -66,7 +68,8 @@ impl Net {
 
     /// The cluster's time, against the [`boot_clock`].
     pub fn cluster_time(&self) -> Option<Interval> {
-        Some(self.0.time.lock().median?.moved_to(boot_clock()))
+        let time = self.0.time.lock();
+        Some(time.as_of_now(time.median?))
     }
 
     /// This node's time, unless that is known not to be the cluster's.
@@ -82,11 +85,17 @@ impl Net {
     /// The time by which 0.3.1's catalog dated tokens, even if this node doesn't follow that.
     pub fn now_at_the_catalog(&self) -> Timestamp {
         let (time, own) = (self.0.time.lock(), Timestamp::now());
-        time.undoubted.map_or(own, |known| known.moved_to(boot_clock()).correct(own))
+        time.undoubted.map_or(own, |known| time.as_of_now(known).correct(own))
     }
 
     pub fn clock_uncertainty(&self) -> Option<Uncertainty> {
-        Some(self.cluster_time()?.uncertainty(Timestamp::now()))
+        let (time, own) = (self.0.time.lock(), Timestamp::now());
+        let known = time.as_of_now(time.median.or(time.undoubted)?);
+        let measured = known.uncertainty(own);
+        // A node that doubts the voters goes by its own clock, so it may be all that far behind.
+        let doubting =
+            Uncertainty { ahead: Duration::ZERO, behind: known.late.since(own), ..measured };
+        Some(if time.median.is_some() { measured } else { doubting })
     }
 
     /// Whose clocks a lake node goes by while too few voters have answered. An edge needs none, as it
@@ -115,13 +124,15 @@ impl Net {
         let answer = self.call::<_, Answer>(node, Service::Clock, &(), patience).await;
         let (Ok((theirs, voters)), config) = (answer, self.config()) else { return };
         let mut time = self.0.time.lock();
-        let now = boot_clock();
+        let (now, slewed) = (boot_clock(), slewed_micros());
+        let gained = slewed - std::mem::replace(&mut time.slewed_micros, slewed);
+        time.clocks.allow_for_slew(gained);
         time.clocks.hear(node, asked, now, theirs);
         time.voters = time.voters.take().or(voters);
         let region = |id| config.node(id).map_or("", |node| &*node.region);
         let voters = time.voters.clone().unwrap_or_else(|| config.founders());
         let voters: Vec<_> = voters.into_iter().map(|id| (id, region(id))).collect();
-        time.median = time.clocks.median(&voters, now, Timestamp::now());
+        time.median = time.clocks.measure(&voters, now, Timestamp::now());
         time.undoubted = time.clocks.median(&voters, now, Timestamp(i64::MAX));
     }
 }

@@ -8,6 +8,7 @@ pub(crate) mod insert;
 pub mod json_reads;
 pub(crate) mod stars;
 pub mod tokens;
+pub(crate) mod trigger;
 pub(crate) mod type_tests;
 mod values;
 pub(crate) mod writes;
