@@ -121,13 +121,23 @@ pub fn resolves_conflicts(table: &Table) -> bool {
     tokens.all().any(|at| tokens.is(at, "ON") && tokens.is(at + 1, "CONFLICT"))
 }
 
-/// Whether two of the table's rows can clash in more than its primary key.
-pub fn has_other_keys(schema: &Schema, table: &Table) -> bool {
-    let mut indexes = schema.objects.iter().filter(|it| it.kind == ObjectKind::Index);
-    mentions(&table.sql, "UNIQUE")
-        || indexes.any(|it| {
-            target(&it.sql).eq_ignore_ascii_case(&table.name) && mentions(&it.sql, "UNIQUE")
-        })
+/// The definitions by which two of a table's rows can clash in more than its primary key.
+pub fn other_keys(schema: &Schema, id: TableId) -> Vec<String> {
+    let Some(table) = schema.table(id) else { return Vec::new() };
+    let indexes = schema.objects.iter().filter(|it| it.kind == ObjectKind::Index);
+    let indexes = indexes.filter(|it| target(&it.sql).eq_ignore_ascii_case(&table.name));
+    let all = indexes.map(|it| &it.sql).chain([&table.sql]);
+    all.filter(|sql| mentions(sql, "UNIQUE")).cloned().collect()
+}
+
+/// Whether one of the table's delete triggers may refuse the delete.
+pub fn guards_deletes(schema: &Schema, table: &Table) -> bool {
+    let mut triggers = schema.objects.iter().filter(|it| it.kind == ObjectKind::Trigger);
+    triggers.any(|it| {
+        target(&it.sql).eq_ignore_ascii_case(&table.name)
+            && mentions(&it.sql, "DELETE")
+            && mentions(&it.sql, "RAISE")
+    })
 }
 
 /// The `CREATE TABLE`, and an index for each of its `UNIQUE` constraints.

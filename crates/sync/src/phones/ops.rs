@@ -1,6 +1,8 @@
 //! Spells a pushed operation in SQL, under the names that its ids have in the version that runs it.
 
-use super::definition::{has_other_keys, key_test, last_with, read_only, resolves_conflicts};
+use super::definition::{
+    guards_deletes, key_test, last_with, other_keys, read_only, resolves_conflicts,
+};
 use super::marks::{Reason, Rejection};
 use super::owner::Ruling;
 use super::permits::{Keys, Permit, Permits, not_shared};
@@ -80,10 +82,12 @@ pub struct Spelled {
 ///
 /// To add `OR ABORT` to the write itself would also override the clauses in the table's triggers.
 pub struct Trial {
-    /// The last is the write, with `OR IGNORE`.
+    /// The last makes the write, with `OR IGNORE`.
     pub statements: Vec<Statement>,
     /// It holds after them if no row was in the way.
     pub condition: Statement,
+    /// The key that an insert has. Its statements deal with that row themselves.
+    own_key: Option<Vec<Value>>,
 }
 
 #[derive(Clone)]
@@ -93,6 +97,8 @@ pub struct Admitted {
     resolves_conflicts: bool,
     /// Whether an insert could meet a row with another key. It is found out only for a user's token.
     has_other_keys: bool,
+    /// Whether a trigger could refuse a delete in a REPLACE's trial, and an update finds the same clashes.
+    tries_by_update: bool,
 }
 
 impl Speller {
@@ -110,12 +116,13 @@ impl Speller {
             };
             if is_displaced {
                 displacing.extend(spelled.statement.take());
-            } else {
-                let deletes = std::mem::take(&mut displacing);
-                spelled
-                    .trial
-                    .iter_mut()
-                    .for_each(|it| drop(it.statements.splice(..0, deletes.clone())));
+            } else if let (deletes, Some(trial)) =
+                (std::mem::take(&mut displacing), &mut spelled.trial)
+            {
+                let others =
+                    deletes.into_iter().filter(|it| Some(&it.args) != trial.own_key.as_ref());
+                trial.statements =
+                    [others.collect(), std::mem::take(&mut trial.statements)].concat();
             }
             all.push(spelled);
         }
@@ -143,25 +150,29 @@ impl Speller {
         if !self.met.contains_key(&id) {
             self.met.insert(id, self.admit(table));
         }
-        let Admitted { test, resolves_conflicts, has_other_keys } = self.met[&id].clone()?;
+        let Admitted { test, resolves_conflicts, has_other_keys, tries_by_update } =
+            self.met[&id].clone()?;
         let (columns, values) = assigned(operation, table)?;
         check_form(operation, table)?;
         let name = quote(&table.name);
         let key = Vec::from_iter(operation.key_in(table).into_iter().cloned());
         let delete = || Statement::new(format!("DELETE FROM {name} WHERE {test}"), key.clone());
+        let update = |or: &str| {
+            let assignments = commas(columns.iter().map(|it| format!("{it} = ?")));
+            let sql = format!("UPDATE{or} {name} SET {assignments} WHERE {test}");
+            Statement::new(sql, [&values[..], &key].concat())
+        };
         let write = |or: &str| match operation.op {
             Verb::Insert => {
                 let slots = commas(vec!["?"; columns.len()]);
                 let sql = format!("INSERT{or} INTO {name}({}) VALUES ({slots})", commas(&columns));
                 Statement::new(sql, values.clone())
             }
-            Verb::Update => {
-                let assignments = commas(columns.iter().map(|it| format!("{it} = ?")));
-                let sql = format!("UPDATE{or} {name} SET {assignments} WHERE {test}");
-                Statement::new(sql, [&values[..], &key].concat())
-            }
+            Verb::Update => update(or),
             Verb::Delete => delete(),
         };
+        let sets_all =
+            table.columns.iter().filter(|it| it.generated.is_none()).count() == columns.len();
         let rules = self.user.as_ref().and_then(|it| it.1.as_ref());
         let has_owners = rules.is_some_and(|it| it.has_owners(id));
         let needs_trial = match (operation.op, operation.or_replace) {
@@ -172,13 +183,20 @@ impl Speller {
         };
         let trial = needs_trial.then(|| match operation.op {
             Verb::Insert => Trial {
-                statements: Vec::from_iter(
-                    operation.or_replace.then(delete).into_iter().chain([write(" OR IGNORE")]),
-                ),
+                statements: match operation.or_replace {
+                    false => vec![write(" OR IGNORE")],
+                    // A REPLACE fires no delete trigger, so none may refuse its trial.
+                    true if tries_by_update && sets_all => {
+                        vec![write(" OR IGNORE"), update(" OR IGNORE")]
+                    }
+                    true => vec![delete(), write(" OR IGNORE")],
+                },
                 condition: Statement::new("changes() = 1", Vec::new()),
+                own_key: Some(key.clone()),
             },
             _ => Trial {
                 statements: vec![write(" OR IGNORE")],
+                own_key: None,
                 condition: Statement::new(
                     format!("changes() = 1 OR NOT EXISTS (SELECT 1 FROM {name} WHERE {test})"),
                     key.clone(),
@@ -198,15 +216,23 @@ impl Speller {
         let keeping = Vec::from_iter(keeping.flatten());
         let stored = keeping.iter().filter_map(|it| Some((&it.schema, it.schema.table(table.id)?)));
         let mut forms = stored.clone().map(|it| it.1).chain([table]);
-        match forms.clone().find_map(|stored| read_only(table, stored)) {
-            Some(why) => Err(Reason::NotWritable.because(why)),
-            None => Ok(Admitted {
-                test: key_test(table),
-                resolves_conflicts: forms.any(resolves_conflicts),
-                has_other_keys: self.user.is_some() && { stored }
-                    .any(|(schema, table)| has_other_keys(schema, table)),
-            }),
+        if let Some(why) = forms.clone().find_map(|stored| read_only(table, stored)) {
+            return Err(Reason::NotWritable.because(why));
         }
+        // The home keeps the key of a dropped column for as long as any live version has that.
+        let oldest = self.app.version(self.stored[0]).map_or(Version(1), |it| it.oldest_live);
+        let live = self.app.between(oldest, self.stored[1]).filter(|_| self.user.is_some());
+        let keys = Vec::from_iter(live.map(|it| other_keys(&it.schema, table.id)));
+        let keys = Vec::from_iter(keys.into_iter().skip_while(Vec::is_empty));
+        // Only inserts meet a key that a later version has dropped, so an update would not find its row.
+        let keeps_keys = !keys.is_empty() && keys.iter().all(|it| *it == keys[0]);
+        Ok(Admitted {
+            test: key_test(table),
+            resolves_conflicts: forms.any(resolves_conflicts),
+            has_other_keys: !keys.is_empty(),
+            tries_by_update: keeps_keys && { stored }
+                .any(|(schema, it)| guards_deletes(schema, it)),
+        })
     }
 
     /// The database's own tables that have been spelled so far. A client may change them at any time.

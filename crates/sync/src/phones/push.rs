@@ -278,7 +278,7 @@ impl Batch {
         self.add_if(self.is_sound.clone(), statement, Role::Probe)
     }
 
-    fn try_out(&mut self, Trial { statements, condition }: Trial, place: usize, op: usize) {
+    fn try_out(&mut self, Trial { statements, condition, .. }: Trial, place: usize, op: usize) {
         self.add(bare("SAVEPOINT trial"), Role::Frame);
         statements.into_iter().for_each(|it| self.add(it, Role::Write(place, Some(op))));
         self.add(required(condition), Role::Trial(place, op));

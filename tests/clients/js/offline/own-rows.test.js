@@ -249,6 +249,33 @@ test("a user's REPLACE removes only that user's rows", async () => {
   ]);
 });
 
+for (const [drops, guards] of [
+  [true, false],
+  [false, true],
+  [true, true],
+]) {
+  test(`nor does it by a ${drops ? "dropped" : "kept"} key, ${guards ? "with" : "without"} a trigger against deletes`, async () => {
+    const w = await workspace(`CREATE TABLE jobs (id TEXT PRIMARY KEY, tech TEXT, code UNIQUE);
+      PRAGMA sync = 'jobs by tech'`);
+    await w.office("INSERT INTO jobs VALUES ('a', 'ann', 'A'), ('b', 'bo', 'B')");
+    const drop = `CREATE TABLE new (id TEXT PRIMARY KEY, tech TEXT);
+      INSERT INTO new SELECT id, tech FROM jobs; DROP TABLE jobs; ALTER TABLE new RENAME TO jobs;`;
+    const guard =
+      "CREATE TRIGGER keep BEFORE DELETE ON jobs BEGIN SELECT RAISE(ABORT, 'never'); END";
+    await w.publish((drops ? drop : "") + (guards ? guard : ""));
+    const ann = await phoneOf(w, "ann");
+    await ann.sync();
+    for (const key of ["a", "n"]) {
+      await ann.execute(`REPLACE INTO jobs VALUES ('${key}', 'ann', 'B')`);
+      assert.deepEqual(await rejections(ann), ["CONSTRAINT"], key);
+    }
+    assert.deepEqual(await w.office("SELECT code FROM jobs ORDER BY id", 1), [["A"], ["B"]]);
+    // With both, only a delete could find out that no other row is in the way.
+    await ann.execute("REPLACE INTO jobs VALUES ('a', 'ann', 'C')");
+    assert.deepEqual(await rejections(ann), drops && guards ? ["CONSTRAINT"] : []);
+  });
+}
+
 test("a user who gives a parent a key gains no children, in any version's tables", async () => {
   const children = (/** @type {string} */ name) =>
     `CREATE TABLE ${name} (id TEXT PRIMARY KEY, job TEXT); PRAGMA sync = '${name} by job in jobs';`;
