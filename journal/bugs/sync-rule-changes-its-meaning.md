@@ -8,7 +8,7 @@
 
 **Fix.** From cluster version 5, a migration must state a rule again if it passes the name of its table, column or parent on to another, renames its column in a rebuild that also adds one, or changes a parent's key. One that drops a table which a live version has must state its rule or `none`. That statement is resolved in the schema before the migration.
 
-**Tried and dropped.** We considered ranking the namesake first in rebuilds. That would change which column older clients read, and would still leave a guess for two copies under new names.
+**Tried and dropped.** We considered ranking the namesake first in rebuilds. That would change which column older clients read, and would still leave a guess for two copies under new names. A tester then showed that a folder which 0.5.0 had published could serve neither cluster: a new one refused it, and the old one refused the edit. So a file may gain the ending `PRAGMA sync = 'as before';`, which means what 0.5.0 did and doesn't count as a change of its text.
 
 **Cost.** Such migrations need one more line. Rules that 0.5.0 has already moved or kept stay as they are, since phones rely on them.
 

@@ -18,6 +18,9 @@ use tidewater_model::{ColumnId, Result, TableId};
 const PRAGMA: &str = "sync";
 /// From this version on, a migration must state each rule whose meaning it could change.
 const RESTATED_SINCE: ClusterVersion = ClusterVersion(5);
+/// A migration that ends with this restates every rule. It says what 0.5.0 did unasked, so a file may gain
+/// it after it has been published. One folder can then serve a cluster that took it then, and a new one.
+const AS_BEFORE: &str = "PRAGMA sync = 'as before';";
 /// Each is a join in the queries that find a user's rows.
 const MOST_PARENTS: usize = 8;
 
@@ -48,6 +51,12 @@ pub fn sync_rules(version: &AppVersion) -> Result<SyncRules> {
     Ok(Plan::of(version)?.sync_rules.map(Since::into_inner).unwrap_or_default())
 }
 
+/// The migration's text, without that ending or any space at its end.
+pub(crate) fn without_as_before(sql: &str) -> &str {
+    let sql = sql.trim_end();
+    sql.strip_suffix(AS_BEFORE).map_or(sql, |it| it.trim_end()).trim_end_matches(';')
+}
+
 /// Adds what a migration states to the `earlier` rules, and checks that all fit the schema that it ends with.
 pub(crate) fn after(
     earlier: Option<Since<4, SyncRules>>,
@@ -55,7 +64,8 @@ pub(crate) fn after(
     ([first, schema], live): ([&Schema; 2], &[&Schema]),
     in_force: ClusterVersion,
 ) -> Result<Option<Since<4, SyncRules>>, Mistake> {
-    let (restates, stated) = (in_force >= RESTATED_SINCE, RefCell::new(BTreeSet::new()));
+    let restates = in_force >= RESTATED_SINCE && !sql.trim_end().ends_with(AS_BEFORE);
+    let (sql, stated) = (without_as_before(sql), RefCell::new(BTreeSet::new()));
     let all = settings::after(earlier, (PRAGMA, sql, in_force), |rules: &mut SyncRules, words| {
         let dropped = first.table_named(&words.name(0)).filter(|it| schema.table(it.id).is_none());
         let Some(dropped) = dropped.filter(|_| restates) else {
@@ -81,7 +91,10 @@ pub(crate) fn after(
     }
     let unstated = rules.0.iter().filter(|it| restates && !stated.borrow().contains(it.0));
     let mut doubts = unstated.filter_map(|it| restating::doubt(it, sql, [first, schema], live));
-    doubts.next().map_or(Ok(all), |cause| Err(Mistake { line: None, cause }))
+    let Some(doubt) = doubts.next() else { return Ok(all) };
+    let cause =
+        format!("{doubt}. If another cluster has taken this file already, end it with {AS_BEFORE}");
+    Err(Mistake { line: None, cause })
 }
 
 impl SyncRules {
@@ -274,6 +287,10 @@ mod tests {
         assert!(rules_after(remake, None).unwrap_err().contains("'t none'"));
         assert!(rules_after("DROP TABLE t", Some(Version(2))).is_ok());
         assert_eq!(rules_after("DROP TABLE t; PRAGMA sync = 't none'", None), Ok(None));
+        let amended = format!("DROP TABLE t;\n{AS_BEFORE}\n");
+        assert_eq!(rules_after(&amended, None), Ok(Some(SyncRule::Whole)));
+        assert!(crate::same_text("DROP TABLE t", &amended));
+        assert!(!crate::same_text("DROP TABLE t", "DROP TABLE t; PRAGMA sync = 't none';"));
         let narrowed = rules_after("DROP TABLE t; PRAGMA sync = 't by who'", None);
         assert!(matches!(narrowed, Ok(Some(SyncRule::ByOwner(_)))));
         assert_eq!(rules_after(&format!("{remake} PRAGMA sync = 't by tech'"), None), Ok(None));

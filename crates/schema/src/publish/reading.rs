@@ -4,11 +4,12 @@
 use super::Mistake;
 use super::script::newlines;
 use crate::sql::Tokens;
+use crate::sync_rules::without_as_before;
 use tidewater_model::limits;
 
 /// Whether two texts are one migration, saved with different line endings or byte-order marks.
 pub fn same_text(a: &str, b: &str) -> bool {
-    normalise(a).trim_end() == normalise(b).trim_end()
+    without_as_before(&normalise(a)) == without_as_before(&normalise(b))
 }
 
 /// A file means the same however a checkout ends its lines, even inside a string.
