@@ -6,7 +6,7 @@
 
 **Cause.** A pull listed every writer. A file could never change its database. Drizzle reads its options only from its third argument.
 
-**Fix.** A pull lists writers in turns. Once a sync has found the database gone, `rejected()` also lists the outbox, and `rejoin()` moves the file to the new database if the tables are the same. The transactions keep their stamps, so a fork's marks keep them from being applied twice.
+**Fix.** A pull lists writers in turns. Once a sync has found the database gone, `rejected()` also lists the outbox, and `rejoin()` moves the file to the new database if that has the tables and columns that they wrote. A fork numbers its own tables anew, so they are matched by name. The transactions keep their stamps, so a fork's marks keep them from being applied twice.
 
 **Tried and dropped.** Moving the outbox to the rejections would have let the manual's own handler dismiss it all after a mistyped URL.
 

@@ -68,7 +68,7 @@ export class VoidKeys {
       const key = columns.map((it, n) =>
         likeness("key" in op && !(it in set) ? op.key[n] : set[it]),
       );
-      if (met.has(String([op.table, key]))) continue;
+      if (op.op === "insert" && met.has(String([op.table, key]))) continue;
       const others = this.keys.get(key[0]);
       if (others) others.push(key);
       else this.keys.set(key[0], [key]);

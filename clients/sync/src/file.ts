@@ -125,7 +125,9 @@ export class File {
     if (this.known?.cookie !== cookie) {
       const sql = `SELECT json, objects IS NOT ${OBJECTS} FROM _tidewater_schema`;
       const [row] = await this.rows<[string, number]>(sql);
-      this.known = { cookie, schema: row ? JSON.parse(row[0]) : null, isAltered: !!row?.[1] };
+      const schema: LocalSchema | null = row ? JSON.parse(row[0]) : null;
+      if (schema?.retyped && !row[1]) schema.fields = await this.fields();
+      this.known = { cookie, schema, isAltered: !!row?.[1] };
     }
     if (this.known.isAltered) {
       throw new SyncError(
@@ -141,6 +143,14 @@ export class File {
     await this.rows("DELETE FROM _tidewater_schema");
     await this.rows(`INSERT INTO _tidewater_schema VALUES (?, ${OBJECTS})`, JSON.stringify(schema));
     this.known = undefined;
+  }
+
+  private async fields(): Promise<Record<string, string[]>> {
+    const sql = `SELECT s.name, x.name FROM sqlite_schema AS s, pragma_table_xinfo(s.name) AS x
+      WHERE s.type IN ('table', 'view') ORDER BY s.name, x.cid`;
+    const fields: Record<string, string[]> = Object.create(null);
+    for (const [source, name] of await this.rows<string[]>(sql)) (fields[source] ??= []).push(name);
+    return fields;
   }
 
   private async atomically<T>(job: () => Promise<T>): Promise<T> {

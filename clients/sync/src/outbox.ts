@@ -5,7 +5,7 @@
 
 import { takeLog, tooLarge } from "./capture.js";
 import { type Entry, VoidKeys } from "./entry.js";
-import { SyncError, breaksConstraint } from "./errors.js";
+import { breaksConstraint } from "./errors.js";
 import { type File, type LocalSchema, Mode, tableOf } from "./file.js";
 import { MAX_OPS_BYTES, MAX_PUSH_OPS, type Op, type Rejection } from "./protocol.js";
 import { applyOp } from "./rows.js";
@@ -58,24 +58,6 @@ export async function idsWhere(file: File, condition: string): Promise<number[]>
 
 export async function dropFinished(file: File): Promise<void> {
   await file.rows("DELETE FROM _tidewater_outbox WHERE is_applied AND is_pulled");
-}
-
-/** Throws unless the ids in each entry mean what they meant, now that the file has another database. */
-export async function checkFits(file: File): Promise<void> {
-  const { tables } = (await file.schema())!;
-  for (const id of await idsWhere(file, "op_count AND NOT is_pulled")) {
-    for (const [table, was] of Object.entries((await readEntry(file, "outbox", id)).names)) {
-      const now = tables.find((it) => it.id === Number(table) && it.name === was.name);
-      const has = ({ id, name }: (typeof was.columns)[0]) =>
-        now?.columns.some((it) => it.id === id && it.name === name);
-      if (was.columns.every(has)) continue;
-      throw new SyncError(
-        "CONFLICT",
-        `this database lacks the table ${was.name} as the pending transactions wrote it: ` +
-          "redo those of rejected() in a new file",
-      );
-    }
-  }
 }
 
 /** Moves an entry to the rejections, with each later one that names a key which it made. */

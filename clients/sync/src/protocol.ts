@@ -35,6 +35,8 @@ export interface Schema {
   tables: Table[];
   views: { name: string; sql: string }[];
   retyped?: Retyped[];
+  /** The file adds these if any column is retyped: all columns of each table and view, in order. */
+  fields?: Record<string, string[]>;
 }
 
 export interface End {

@@ -4,8 +4,9 @@ import { SyncError, breaksConstraint } from "./errors.js";
 import { type File, Mode, tableOf } from "./file.js";
 import { type Home, parse } from "./home.js";
 import { Inbox } from "./inbox.js";
-import { checkFits, dropFinished, idsWhere, rebase } from "./outbox.js";
+import { dropFinished, idsWhere, rebase } from "./outbox.js";
 import { type End, type Line, MAX_PULL_WRITERS } from "./protocol.js";
+import { renumberEntries } from "./rejoining.js";
 import { applyOp, insertRows } from "./rows.js";
 import { quote } from "./sql.js";
 import { beginSnapshot, endSnapshot } from "./tables.js";
@@ -130,8 +131,11 @@ async function apply(file: File, start: Start, inbox: Inbox, end: End): Promise<
       marked,
     );
     await dropFinished(file);
-    if (hasChanged) await rebase(file, () => applyLines(file, inbox));
-    if (start.database && start.database !== end.database) await checkFits(file);
+    const change = async () => {
+      await applyLines(file, inbox);
+      if (start.database && start.database !== end.database) await renumberEntries(file);
+    };
+    if (hasChanged) await rebase(file, change);
     return { hasChanged, marks };
   });
 }

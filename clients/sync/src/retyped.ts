@@ -3,31 +3,19 @@
 // Such a column keeps '007' beside 7, which SQLite allows only if it declares no type. So each use of it
 // is converted here, except where the home takes the value as it was written: in results and as text.
 
+import { COMPOUNDS, GROUPING, Outline, type Span, set } from "./outline.js";
 import type { Retyped, Schema } from "./protocol.js";
-import { notOffline, quote } from "./sql.js";
-import { type Token, nameIn, tokensOf } from "./tokens.js";
+import { type Field, Scopes } from "./scopes.js";
+import { quote } from "./sql.js";
 
-const set = (words: string) => new Set(words.split(" "));
-
-const CLAUSES = set(
-  "SELECT FROM JOIN ON USING WHERE GROUP HAVING WINDOW ORDER PARTITION LIMIT SET VALUES RETURNING " +
-    "INTO UPDATE CONFLICT WITH",
-);
 const ON_TEXT = set("|| -> ->> LIKE GLOB REGEXP MATCH ESCAPE");
 /** The functions whose result may be an argument, untouched. */
 const PASSING = set("COALESCE IFNULL IIF IF LAG LEAD FIRST_VALUE LAST_VALUE NTH_VALUE");
 /** What may precede a parenthesis whose items are compared or calculated with. */
 const COMPARING = set("MIN MAX NULLIF SUM TOTAL AVG ABS SIGN ROUND IN");
-/** The words after which a parenthesis only groups. */
-const GROUPING = set(
-  "SELECT DISTINCT ALL WHERE ON HAVING BY AND OR NOT IS BETWEEN CASE WHEN THEN ELSE RETURNING " +
-    "LIKE GLOB FROM VALUES",
-);
-/** The words that may follow a result, other than its alias. */
-const AFTER_RESULT = set(
-  ", ) ; AS FROM WHERE GROUP ORDER LIMIT UNION EXCEPT INTERSECT RETURNING ON",
-);
-const OPERATORS = set("AND OR NOT IS IN BETWEEN ISNULL NOTNULL COLLATE LIKE GLOB REGEXP MATCH");
+/** The words that may follow a whole value in a list. */
+const AFTER_ITEM = set(", ) ; FROM WHERE GROUP HAVING ORDER LIMIT RETURNING ON");
+const AFTER_TERM = set("ASC DESC NULLS COLLATE WINDOW");
 
 export interface Converted {
   sql: string;
@@ -50,222 +38,128 @@ export function convertRetyped(schema: Schema, sql: string): Converted {
   return { sql: text + sql.slice(done), restore };
 }
 
-/** A subquery has the affinity of its last SELECT, so this also converts what it is compared with. */
-function conversion({ type, collation }: Retyped, name: string): string {
+/** SQL for the value as its type would store it. It has no affinity and no collation. */
+export function valueAs(type: Retyped["type"], name: string): string {
   const number = `CAST(${name} AS NUMERIC)`;
   const exact = `CAST(${number} AS ${type === "REAL" ? "REAL" : "INTEGER"})`;
-  const value =
-    type === "TEXT"
-      ? `CASE WHEN typeof(${name}) IN ('integer', 'real') THEN CAST(${name} AS TEXT) ELSE ${name} END`
-      : `CASE WHEN ${number} <> +${name} THEN ${name} WHEN ${number} = ${exact} THEN ${exact} ELSE ${number} END`;
-  const typed = `(SELECT ${value} UNION ALL SELECT CAST(0 AS ${type}) LIMIT 1)`;
+  return type === "TEXT"
+    ? `CASE WHEN typeof(${name}) IN ('integer', 'real') THEN CAST(${name} AS TEXT) ELSE ${name} END`
+    : `CASE WHEN ${number} <> +${name} THEN ${name} WHEN ${number} = ${exact} THEN ${exact} ELSE ${number} END`;
+}
+
+/**
+ * A subquery has the affinity of its last SELECT, so it also converts what it is compared with. Where that
+ * `meetsItsLike`, it is left out, and an index can serve.
+ */
+function conversion({ type, collation }: Retyped, name: string, meetsItsLike: boolean): string {
+  const value = valueAs(type, name);
+  const typed = `(${meetsItsLike ? value : `SELECT ${value} UNION ALL SELECT CAST(0 AS ${type}) LIMIT 1`})`;
   return /^binary$/i.test(collation) ? typed : `(${typed} COLLATE ${quote(collation)})`;
 }
 
-/** Finds the uses of retyped columns in one statement. Places are those of its tokens. */
+/** Finds the uses of retyped columns in one statement. */
 class Uses {
-  private readonly sql: string;
-  private readonly tokens: Token[];
-  /** For each token, the place of the keyword that begins its clause on its own level, or -1. */
-  private readonly clauses: number[] = [];
-  /** The names and aliases of the tables and views that it mentions, with what each stands for. */
-  private readonly sources = new Map<string, string>();
-  /** By a column's name or alias, then by its source. A namesake that is not retyped is null. */
-  private readonly columns = new Map<string, Map<string, Retyped | null>>();
+  private readonly outline: Outline;
+  private readonly scopes: Scopes;
 
   constructor(schema: Schema, sql: string) {
-    this.sql = sql;
-    this.tokens = tokensOf(sql);
-    const known = new Set([...schema.tables, ...schema.views].map((it) => it.name.toUpperCase()));
-    const open = new Map<number, number>();
-    this.tokens.forEach(({ word, within }, at) => {
-      const isKeyword = CLAUSES.has(word) && !(word === "FROM" && this.word(at - 1) === "DISTINCT");
-      if (isKeyword) open.set(within, at);
-      this.clauses.push(open.get(within) ?? -1);
-      const name = nameIn(this.tokens[at]);
-      if (!name || !known.has(name) || this.word(at + 1) === ".") return;
-      const alias = nameIn(this.tokens[at + (this.word(at + 1) === "AS" ? 2 : 1)]);
-      for (const it of [name, alias ?? name]) this.sources.set(it, name);
-    });
-    for (const it of schema.retyped ?? []) {
-      if (this.sources.has(it.source.toUpperCase())) this.add(it.column, it.source, it);
-    }
-    for (const { name, columns } of schema.tables) {
-      if (!this.sources.has(name.toUpperCase())) continue;
-      for (const column of columns) {
-        const namesakes = this.columns.get(column.name.toUpperCase());
-        if (namesakes && !namesakes.has(name.toUpperCase())) this.add(column.name, name, null);
-      }
-    }
+    this.outline = new Outline(sql);
+    this.scopes = new Scopes(schema, this.outline);
   }
 
   edits() {
-    const names = this.tokens.flatMap((_, at) => (this.mayBeColumn(at) ? [this.spanOf(at)] : []));
-    // The deepest come first, so that an alias is known before the query around it is read.
-    const depth = (at: number): number => (at < 0 ? 0 : 1 + depth(this.tokens[at].within));
-    for (const span of [...names].sort((a, b) => depth(b[0]) - depth(a[0]))) this.noteAlias(span);
-    const uses = [...names.map((it) => [it, it]), ...this.ordinals()];
-    const edits = uses.flatMap(([place, [first, last]]) => {
-      if (!this.columns.has(nameIn(this.tokens[last])!)) return [];
-      if (place[0] === first && !this.isConverted(first, last)) return [];
-      const name = this.sql.slice(this.tokens[first].start, this.tokens[last].end);
-      const [column, ...others] = this.meanings(first, last);
-      if (others.length) {
-        throw notOffline(
-          `${name} may mean a retyped column or another: put its table's name first`,
-        );
-      }
-      const [start, end] = [this.tokens[place[0]].start, this.tokens[place[1]].end];
-      return column ? [{ start, end, converted: conversion(column, name) }] : [];
+    const { outline } = this;
+    return outline.tokens.flatMap(({ word, end }, last) => {
+      const span = outline.columnAt(last) ?? (/^\d+$/.test(word) && ([last, last] as Span));
+      const field = span && this.converted(span);
+      if (!field || !field.retyped || !field.sql) return [];
+      const { start } = outline.tokens[span[0]];
+      const meetsItsLike = this.equatedWith(span)?.retyped?.type === field.retyped.type;
+      return [{ start, end, converted: conversion(field.retyped, field.sql, meetsItsLike) }];
     });
-    return edits.sort((a, b) => a.start - b.start);
   }
 
-  private add(name: string, source: string, column: Retyped | null): void {
-    const bySource = this.columns.get(name.toUpperCase()) ?? new Map();
-    this.columns.set(name.toUpperCase(), bySource.set(source.toUpperCase(), column));
-  }
-
-  private word(at: number): string {
-    return this.tokens[at]?.word ?? "";
-  }
-
-  private mayBeColumn(at: number): boolean {
-    const word = this.word(at);
-    if (nameIn(this.tokens[at]) === undefined || /^[(.]$/.test(this.word(at + 1))) return false;
-    if ([CLAUSES, GROUPING, OPERATORS].some((it) => it.has(word))) return false;
-    // What follows a value is an alias, or a keyword such as DESC.
-    return !/^(AS|COLLATE|OVER)$/.test(this.word(at - 1)) && !this.endsValue(at - 1);
-  }
-
-  /** The name that ends here, with its table's. */
-  private spanOf(last: number): [number, number] {
-    let first = last;
-    while (this.word(first - 1) === ".") first -= 2;
-    return [first, last];
-  }
-
-  /** What a name may mean, each way of comparing once. */
-  private meanings(first: number, last: number): (Retyped | null)[] {
-    const bySource = this.columns.get(nameIn(this.tokens[last])!) ?? new Map<string, null>();
-    const source = first < last && this.sources.get(nameIn(this.tokens[last - 2]) ?? "");
-    if (source) return [bySource.get(source) ?? null];
-    const nearest = first < last ? [] : this.sourcesAround(first, bySource);
-    const found = nearest.length ? nearest.map((it) => bySource.get(it)!) : [...bySource.values()];
-    return [...new Map(found.map((it) => [it && it.type + it.collation, it])).values()];
-  }
-
-  /** Those of the candidates that the nearest query around a token names on its own level. */
-  private sourcesAround(at: number, candidates: Map<string, unknown>): string[] {
-    for (; at >= 0; at = this.tokens[at].within) {
-      const { within } = this.tokens[at];
-      const isNamed = (it: Token, n: number) =>
-        it.within === within && /^(FROM|JOIN|ON|UPDATE|INTO)$/.test(this.word(this.clauses[n]));
-      const names = this.tokens.filter(isNamed).map((it) => nameIn(it) ?? "");
-      const found = names.filter((it) => candidates.has(it));
-      if (found.length) return found;
+  /** What a name or a number stands for, unless that is taken as it was written. */
+  private converted([first, last]: Span): Field | undefined {
+    const { outline, scopes } = this;
+    const [clause, query] = [outline.clause(first), outline.queries[first]];
+    // A compound query can be ordered only by its results as they are.
+    const isLaterPart = [1, 2].some((back) => COMPOUNDS.has(outline.word(query - back)));
+    if (clause === "ORDER" && isLaterPart) return undefined;
+    const isTerm =
+      /^(ORDER|GROUP)$/.test(clause) &&
+      first === last &&
+      /^(BY|,)$/.test(outline.word(first - 1)) &&
+      (this.endsItem(last) || AFTER_TERM.has(outline.word(last + 1)));
+    const name = outline.name(last);
+    if (name === undefined) {
+      return isTerm ? scopes.resultsOf(query)[Number(outline.word(last)) - 1] : undefined;
     }
-    return [];
+    // Only here does a result's name come before a column's.
+    const result =
+      isTerm && clause === "ORDER" && scopes.resultsOf(query).find((it) => it.name === name);
+    const field = result || scopes.find([first, last]);
+    return field?.retyped && this.isConverted(first, last) ? field : undefined;
   }
 
-  /** A result that is just such a column passes its type on to its alias. */
-  private noteAlias([first, last]: [number, number]): void {
-    if (!this.columns.has(nameIn(this.tokens[last])!) || !this.isResult(first, last)) return;
-    const next = this.word(last + 1);
-    const at = next === "AS" ? last + 2 : AFTER_RESULT.has(next) ? -1 : last + 1;
-    const [alias, [column, ...others]] = [nameIn(this.tokens[at]), this.meanings(first, last)];
-    if (alias && column && !others.length) this.add(alias, "", column);
+  /** The other column, if a whole condition says just that the two are equal, as a join's does. */
+  private equatedWith([first, last]: Span): Field | undefined {
+    const { outline } = this;
+    const right = outline.word(last + 1) === "=" && last + (outline.word(last + 3) === "." ? 4 : 2);
+    const other = outline.columnAt(right || (outline.word(first - 1) === "=" ? first - 2 : -1));
+    if (!other) return undefined;
+    const [start, end] = [Math.min(first, other[0]), Math.max(last, other[1])];
+    const isWhole =
+      /^(ON|WHERE|AND|\()$/.test(outline.word(start - 1)) &&
+      (this.endsItem(end) || /^(AND|JOIN|LEFT|INNER)$/.test(outline.word(end + 1)));
+    return isWhole ? this.scopes.find(other) : undefined;
   }
 
-  /** Whether these tokens are all of one result of a SELECT or a RETURNING. */
-  private isResult(first: number, last: number): boolean {
-    const next = this.word(last + 1);
-    const isAlias = nameIn(this.tokens[last + 1]) !== undefined && !OPERATORS.has(next);
-    return (
-      /^(SELECT|RETURNING)$/.test(this.word(this.clauses[first])) &&
-      /^(SELECT|RETURNING|DISTINCT|ALL|,)$/.test(this.word(first - 1)) &&
-      (!next || AFTER_RESULT.has(next) || isAlias)
-    );
+  private endsItem(last: number): boolean {
+    const next = this.outline.word(last + 1);
+    return !next || AFTER_ITEM.has(next) || COMPOUNDS.has(next);
   }
 
   /** Whether the home takes the value of these tokens by its type, and not as it was written. */
   private isConverted(first: number, last: number): boolean {
-    const [before, after] = [this.word(first - 1), this.word(last + 1)];
-    const [clause, { within }] = [this.word(this.clauses[first]), this.tokens[first]];
-    if (ON_TEXT.has(before) || ON_TEXT.has(after === "NOT" ? this.word(last + 2) : after))
-      return false;
+    const { outline } = this;
+    const word = (at: number) => outline.word(at);
+    const [before, after] = [word(first - 1), word(last + 1)];
+    const [clause, { within }] = [outline.clause(first), outline.tokens[first]];
+    if (ON_TEXT.has(before) || ON_TEXT.has(after === "NOT" ? word(last + 2) : after)) return false;
     if (/^(FROM|JOIN|INTO|UPDATE|WITH|USING)$/.test(clause)) return false;
-    if (/^(ORDER|GROUP)$/.test(clause) && this.isCompound(first)) return false;
-    if (this.isResult(first, last)) return this.isOperand(within);
+    const isResult =
+      /^(SELECT|RETURNING)$/.test(clause) &&
+      /^(SELECT|RETURNING|DISTINCT|ALL|,)$/.test(before) &&
+      (this.endsItem(last) || outline.aliasAt(last + 1) !== undefined);
+    if (isResult) return this.isOperand(within);
     if (/^(THEN|ELSE)$/.test(before) && /^(WHEN|ELSE|END)$/.test(after)) {
-      return this.isConverted(this.edgeOfCase(first, -1), this.edgeOfCase(last, 1));
+      return this.isConverted(outline.edgeOfCase(first, -1), outline.edgeOfCase(last, 1));
     }
     if (clause === "SET") {
-      const isTarget = (at: number) => /^(SET|,)$/.test(this.word(at - 1));
-      const isValue = before === "=" && isTarget(first - 2) && (!after || AFTER_RESULT.has(after));
-      if (isTarget(first) || isValue) return false;
+      const isTarget = (at: number) => /^(SET|,)$/.test(word(at - 1));
+      const target = word(first - 2) === ")" ? this.openingOf(first - 2) : first - 2;
+      if (isTarget(first) || (before === "=" && isTarget(target) && this.endsItem(last)))
+        return false;
     }
-    const isItem = within >= 0 && !clause && /^[(,]$/.test(before) && /^([),]|AS)$/.test(after);
+    const isItem =
+      within >= 0 && !clause && /^[(,]$/.test(before) && /^([),]|AS|ORDER)$/.test(after);
     if (!isItem) return true;
-    const [caller, close] = [this.word(within - 1), this.tokens[within].close ?? last];
-    if (caller === "CAST") return !/CHAR|CLOB|TEXT|BLOB/.test(this.word(last + 2));
+    const [caller, close] = [word(within - 1), outline.after(within) - 1];
+    if (caller === "CAST") return !/CHAR|CLOB|TEXT|BLOB/.test(word(last + 2));
     if (PASSING.has(caller)) return this.isConverted(within - 1, close);
-    if (nameIn(this.tokens[within - 1]) && !GROUPING.has(caller)) return COMPARING.has(caller);
-    return this.word(this.clauses[within]) !== "VALUES" && this.isConverted(within, close);
+    if (/^["`[\w]/.test(caller) && !GROUPING.has(caller)) return COMPARING.has(caller);
+    return outline.clause(within) !== "VALUES" && this.isConverted(within, close);
+  }
+
+  private openingOf(close: number): number {
+    return this.outline.tokens.findIndex((it) => it.close === close);
   }
 
   /** Whether a subquery's results are compared or calculated with, and not read as a table. */
   private isOperand(open: number): boolean {
-    if (open < 0) return false;
-    const before = this.word(open - 1);
-    if (before === "IN") return true;
-    return (
-      !/^(EXISTS|AS|MATERIALIZED)$/.test(before) && this.isConverted(open, this.tokens[open].close!)
-    );
-  }
-
-  /** The CASE before a token, or the END after it, of the expression that it stands in. */
-  private edgeOfCase(at: number, step: 1 | -1): number {
-    for (let depth = 0; depth >= 0 && this.tokens[at + step];) {
-      at += step;
-      depth += step * (Number(this.word(at) === "CASE") - Number(this.word(at) === "END"));
-    }
-    return at;
-  }
-
-  private endsValue(at: number): boolean {
-    const word = this.word(at);
-    const isKeyword = GROUPING.has(word) || OPERATORS.has(word);
-    return word === ")" || (/^[\w'"`[?:@$]/.test(word) && !isKeyword);
-  }
-
-  /** A compound query can be ordered only by its results as they are. */
-  private isCompound(at: number): boolean {
-    const { within } = this.tokens[at];
-    const joins = (it: Token) => it.within === within && /^(UNION|EXCEPT|INTERSECT)$/.test(it.word);
-    return this.word(this.clauses[at]) === "ORDER" && this.tokens.some(joins);
-  }
-
-  /** Each term of an ORDER BY or a GROUP BY that names a result by its number, with that result's name. */
-  private ordinals(): [number, number][][] {
-    return this.tokens.flatMap(({ word, within }, at) => {
-      const isTerm =
-        /^(ORDER|GROUP)$/.test(this.word(this.clauses[at])) && /^(BY|,)$/.test(this.word(at - 1));
-      if (!isTerm || !/^\d+$/.test(word) || this.isCompound(at)) return [];
-      const level = this.tokens.flatMap((it, n) => (it.within === within && n < at ? [n] : []));
-      const results = level.filter((n) => this.word(this.clauses[n]) === "SELECT");
-      const starts = results.filter((n) => /^(SELECT|,)$/.test(this.word(n)));
-      let first = starts[Number(word) - 1] + 1;
-      if (/^(DISTINCT|ALL)$/.test(this.word(first))) first++;
-      const last = this.word(first + 1) === "." ? first + 2 : first;
-      const isStar = (n: number) => this.word(n) === "*" && !this.endsValue(n - 1) && n <= last;
-      if (!this.tokens[last] || results.some(isStar) || !this.isResult(first, last)) return [];
-      return [
-        [
-          [at, at],
-          [first, last],
-        ] as [number, number][],
-      ];
-    });
+    const before = this.outline.word(open - 1);
+    if (open < 0 || /^(EXISTS|AS|MATERIALIZED)$/.test(before)) return false;
+    return before === "IN" || this.isConverted(open, this.outline.after(open) - 1);
   }
 }

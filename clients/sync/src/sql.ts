@@ -79,6 +79,6 @@ function kindOf(sql: string, words: string[]): Kind {
   return "write";
 }
 
-export function notOffline(message: string): SyncError {
+function notOffline(message: string): SyncError {
   return new SyncError("NOT_SYNCABLE", message);
 }

@@ -3,6 +3,7 @@
 import { breaksConstraint, messageOf } from "./errors.js";
 import type { File, LocalSchema } from "./file.js";
 import type { Schema } from "./protocol.js";
+import { valueAs } from "./retyped.js";
 import { quote } from "./sql.js";
 import { triggersOf } from "./triggers.js";
 
@@ -37,6 +38,12 @@ export async function endSnapshot(file: File, schema: LocalSchema): Promise<void
       await file.driver.exec(index).catch((error) => {
         if (!breaksConstraint(error)) throw error;
       });
+    }
+    // A join on a retyped column compares its converted values, which no other index has.
+    for (const [n, { source, column, type, collation }] of (schema.retyped ?? []).entries()) {
+      if (source !== table.name) continue;
+      const term = `(${valueAs(type, quote(column))}) COLLATE ${quote(collation)}`;
+      await file.driver.exec(`CREATE INDEX _tidewater_retyped_${n} ON ${quote(source)}(${term})`);
     }
     await file.driver.exec(triggersOf(table).join(";"));
   }

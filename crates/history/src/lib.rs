@@ -33,7 +33,6 @@ mod rehearsals;
 mod releases;
 mod replays;
 mod reseed;
-mod retyped;
 mod room;
 pub mod routes;
 mod stages;
@@ -57,6 +56,7 @@ use tidewater_engine::Engine;
 use tidewater_lake::Lake;
 use tidewater_model::{Code, Error, Result, Timestamp};
 use tidewater_net::{Net, Service};
+use tidewater_sync::retyped;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 

@@ -2,12 +2,19 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { failsWith, workspace } from "./workspace.js";
+import { workspace } from "./workspace.js";
 
 /** @import { Workspace } from "./workspace.js" */
 
+/** @param {Workspace} home A read of an older version would not wait for the release. */
+const upgrade = (home) => home.office("DELETE FROM tick");
+
+/** @param {string} schema */
+const withTick = (schema) => workspace(`CREATE TABLE tick(n); ${schema}`);
+
 /** @type {(home: Workspace, version: number, queries: string[]) => Promise<void>} */
 async function compare(home, version, queries) {
+  await upgrade(home);
   const phone = await home.syncedPhone({ version });
   for (const query of queries) {
     assert.deepEqual(
@@ -22,7 +29,7 @@ async function compare(home, version, queries) {
 /** Version 1 has `cost` as text, and version 2 as a number. Each has written some of the rows. */
 async function retyped() {
   const home =
-    await workspace(`CREATE TABLE jobs(id TEXT PRIMARY KEY, cost TEXT, is_low AS (cost < 50));
+    await withTick(`CREATE TABLE jobs(id TEXT PRIMARY KEY, cost TEXT, is_low AS (cost < 50));
     CREATE TABLE parts(id TEXT PRIMARY KEY, job TEXT, cost REAL);
     CREATE VIEW dear AS SELECT id, cost AS price FROM jobs WHERE cost > 100`);
   await home.office("INSERT INTO jobs VALUES ('a', '007'), ('b', '500'), ('c', 'x'), ('d', NULL)");
@@ -51,6 +58,14 @@ test("statements, views and formulas compare a retyped column by the home's rule
     "SELECT id, c FROM (SELECT id, cost AS c FROM jobs) WHERE c > 100 ORDER BY id",
     "WITH w(id, cost) AS (SELECT id, cost FROM jobs) SELECT * FROM w WHERE cost < 40 ORDER BY id",
     "SELECT j.id, p.cost FROM jobs AS j JOIN parts p ON j.cost = p.cost WHERE p.cost > 1",
+    "SELECT id % 2, sum(cost) AS cost FROM jobs WHERE id != 'c' GROUP BY id ORDER BY cost, id",
+    "SELECT id, -cost AS cost FROM jobs WHERE id != 'c' ORDER BY cost",
+    "WITH x(i, k) AS (SELECT id, cost FROM jobs) SELECT i FROM x WHERE k > 10 ORDER BY i",
+    "SELECT t.id FROM jobs t WHERE t.cost > 10 UNION SELECT t.id FROM parts t WHERE cost > 10",
+    "SELECT * FROM jobs ORDER BY 2, 1",
+    "SELECT j.id FROM (SELECT * FROM jobs) j JOIN parts ON job = j.id WHERE j.cost < 10",
+    "SELECT group_concat(cost ORDER BY id), CASE WHEN 1 THEN max(id) END FROM jobs",
+    "SELECT id, CASE WHEN id < 'c' THEN cost END FROM jobs ORDER BY id",
     "SELECT * FROM dear ORDER BY id",
     "SELECT id FROM dear WHERE price < 600 ORDER BY price, id",
   ];
@@ -60,6 +75,7 @@ test("statements, views and formulas compare a retyped column by the home's rule
 
 test("a phone's writes pick the rows that they would at the home", async () => {
   const [home, twin] = [await retyped(), await retyped()];
+  await upgrade(home);
   const phone = await home.syncedPhone({ version: 2 });
   for (const sql of [
     "DELETE FROM jobs WHERE cost > 100 RETURNING cost > 0",
@@ -74,14 +90,12 @@ test("a phone's writes pick the rows that they would at the home", async () => {
   const rows = "SELECT id || quote(cost) FROM jobs ORDER BY id";
   assert.deepEqual(await home.office(rows), await twin.office(rows));
   assert.deepEqual(await phone.execute("SELECT max(cost) FROM jobs"), [{ "max(cost)": 40 }]);
-  const unclear = "SELECT 1 FROM jobs JOIN parts USING (cost) WHERE cost > 1";
-  await failsWith(phone.execute(unclear), "NOT_SYNCABLE");
 });
 
 test("a retyped column may stand anywhere in a statement, and be named as a keyword", async () => {
   const make = async () => {
     const home =
-      await workspace(`CREATE TABLE n(id TEXT PRIMARY KEY, n TEXT, "desc" TEXT, "order" TEXT);
+      await withTick(`CREATE TABLE n(id TEXT PRIMARY KEY, n TEXT, "desc" TEXT, "order" TEXT);
       CREATE UNIQUE INDEX one_n ON n(n)`);
     await home.office("INSERT INTO n VALUES ('a', '007', '9', '1'), ('b', '30', '10', '01')");
     const retype = (/** @type {string} */ it) =>
@@ -90,6 +104,7 @@ test("a retyped column may stand anywhere in a statement, and be named as a keyw
     return home;
   };
   const [home, twin] = [await make(), await make()];
+  await upgrade(home);
   const phone = await home.syncedPhone({ version: 2 });
   for (const sql of [
     `SELECT id FROM n ORDER BY "desc" DESC NULLS LAST, id DESC`,
@@ -111,10 +126,31 @@ test("a retyped column may stand anywhere in a statement, and be named as a keyw
   }
 });
 
+test("a join on retyped keys finds each spelling, and searches an index", async () => {
+  const tables = (/** @type {string} */ type, end = "") =>
+    `CREATE TABLE jobs${end}(id ${type} PRIMARY KEY); CREATE TABLE parts${end}(id TEXT PRIMARY KEY, job ${type});`;
+  const home = await withTick(tables("INT"));
+  await home.office("INSERT INTO jobs VALUES (1), (2)");
+  const copy = (/** @type {string} */ it) =>
+    `INSERT INTO ${it}2 SELECT * FROM ${it}; DROP TABLE ${it}; ALTER TABLE ${it}2 RENAME TO ${it};`;
+  await home.publish(tables("TEXT", "2") + copy("jobs") + copy("parts"));
+  await home.office("INSERT INTO parts VALUES ('p', '1'), ('q', '01')");
+  const join = "SELECT parts.id FROM jobs JOIN parts ON parts.job = jobs.id";
+  await compare(home, 2, [join]);
+
+  await upgrade(home);
+  const phone = await home.syncedPhone({ version: 2 });
+  const { all } = phone.raw;
+  phone.raw.all = (sql, params) =>
+    all(sql.replace(/^SELECT parts/, "EXPLAIN QUERY PLAN $&"), params);
+  assert.match(String(await phone.rows(join)), /SEARCH .* INDEX _tidewater_retyped/);
+});
+
 test("a check on a retyped column takes and refuses what the home's does", async () => {
-  const home = await workspace("CREATE TABLE t(id TEXT PRIMARY KEY, n TEXT)");
+  const home = await withTick("CREATE TABLE t(id TEXT PRIMARY KEY, n TEXT)");
   await home.office("INSERT INTO t VALUES ('a', '7')");
   await home.publish("ALTER TABLE t ALTER COLUMN n TO n INTEGER CHECK (n < 100)");
+  await upgrade(home);
   const phone = await home.syncedPhone({ version: 2 });
   await phone.execute("UPDATE t SET n = '08'");
   await assert.rejects(phone.execute("UPDATE t SET n = '500'"), /CHECK/);
@@ -122,8 +158,7 @@ test("a check on a retyped column takes and refuses what the home's does", async
 });
 
 test("a formula compares a retyped column with another column, and by its own collation", async () => {
-  const home =
-    await workspace(`CREATE TABLE t(id TEXT PRIMARY KEY, a TEXT COLLATE NOCASE, b TEXT, c,
+  const home = await withTick(`CREATE TABLE t(id TEXT PRIMARY KEY, a TEXT COLLATE NOCASE, b TEXT, c,
     less AS (a < b), same AS (c = a), is_x AS (a = 'x'), is_listed AS (a IN ('x', 7)))`);
   await home.office(
     "INSERT INTO t VALUES ('a', '7', '', '7'), ('b', '7', '10', 7), ('c', 'X', 'y', 'x')",
@@ -135,7 +170,7 @@ test("a formula compares a retyped column with another column, and by its own co
 test("an older phone computes a generated column by the newest type and collation", async () => {
   const table = (/** @type {string[]} */ ...[name, collation, type]) =>
     `CREATE TABLE ${name}(id TEXT PRIMARY KEY, a TEXT ${collation}, is_x AS (a = 'x'), n ${type} AS (length(a)));`;
-  const home = await workspace(table("t", "", "TEXT"));
+  const home = await withTick(table("t", "", "TEXT"));
   await home.office("INSERT INTO t VALUES ('a', 'X')");
   await home.publish(`${table("new", "COLLATE NOCASE", "REAL")}
     INSERT INTO new SELECT id, a FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t`);
@@ -144,7 +179,7 @@ test("an older phone computes a generated column by the newest type and collatio
 
 test("a dropped formula gives NULL for a row that it can't parse", async () => {
   const home =
-    await workspace(`CREATE TABLE t(id TEXT PRIMARY KEY, j, k AS (json_extract(j, '$.k')));
+    await withTick(`CREATE TABLE t(id TEXT PRIMARY KEY, j, k AS (json_extract(j, '$.k')));
     CREATE INDEX by_m ON t(id) WHERE j ->> 'm'`);
   await home.publish("DROP INDEX by_m; ALTER TABLE t DROP k");
   await home.office("INSERT INTO t VALUES ('a', '{k: 1}'), ('b', 'no JSON')");
@@ -152,7 +187,7 @@ test("a dropped formula gives NULL for a row that it can't parse", async () => {
 });
 
 test("strings in double quotes work in formulas and views", async () => {
-  const home = await workspace(`CREATE TABLE t("id" TEXT PRIMARY KEY, state DEFAULT "new",
+  const home = await withTick(`CREATE TABLE t("id" TEXT PRIMARY KEY, state DEFAULT "new",
       is_open AS ("state" = "open")); CREATE VIRTUAL TABLE search USING fts5(body);
     CREATE VIEW found AS SELECT * FROM search;
     CREATE VIEW v AS SELECT "id" AS "key", "it's" AS s FROM t WHERE state = "open" ORDER BY "key"`);

@@ -183,14 +183,20 @@ test("another database of the same name takes neither a push nor a pull", async 
   assert.deepEqual(await office(IDS), [["a"], ["b"]]);
 });
 
-test("a file doesn't rejoin a database whose tables are not those that it wrote", async () => {
-  const [home, other] = [await workspace(T), await workspace(T.replace("a, b", "b, a"))];
+test("a file rejoins a database by the names of what it wrote, and only if that has them", async () => {
+  const [home, other] = [await workspace(T), await workspace(T.replace("a, b", "b, c"))];
   const phone = await home.syncedPhone();
   await phone.execute(insert("a"));
   const astray = await other.phone({ path: phone.path });
   await failsWith(astray.rejoin(), "CONFLICT");
-  await phone.sync();
+  await phone.push();
   assert.deepEqual([await home.office(IDS), await other.office(IDS)], [[["a"]], []]);
+
+  const reordered = await workspace(`CREATE TABLE first(x); ${T.replace("a, b", "b, a")}`);
+  const moved = await reordered.phone({ path: phone.path });
+  await moved.rejoin();
+  await moved.sync();
+  assert.deepEqual(await reordered.office("SELECT id, a, b FROM t"), [["a", 1, 2]]);
 });
 
 test("a dependent transaction is retried only after its cause, in a file of the first release too", async () => {

@@ -27,6 +27,7 @@ cases! {
     stop_phone_of_a_database_left_on_a_retired_version_never_syncs fails with "could not upgrade",
     stop_phones_drizzle_transaction_ignores_the_casing_option,
     stop_phones_pending_writes_are_stranded_when_a_database_is_made_again,
+    stop_phones_upsert_on_a_retyped_key_makes_a_duplicate_and_is_rejected fails with "UNIQUE constraint failed: jobs.id",
     stop_release_staged_for_another_database_rejects_a_phones_write,
     stop_reordered_key_columns_stop_older_phones,
     stop_replica_first_opened_too_early_never_syncs,
