@@ -98,7 +98,8 @@ pub struct Settings {
     flipped: u8,
     /// Rows land exactly as given.
     pub loading: bool,
-    passes_back: bool,
+    /// The load has asked for [`PASS_BACK`], and its app has such triggers.
+    pub passes_back: bool,
 }
 
 /// Among the pragmas of a load's session, it says that the rows lack what the app has dropped. The triggers that
@@ -107,8 +108,7 @@ pub const PASS_BACK: &str = "pass_back";
 
 impl Settings {
     pub fn from_session(pragmas: &[(String, i64)], loading: bool) -> Self {
-        let passes_back = loading && pragmas.iter().any(|it| it.0 == PASS_BACK);
-        let mut settings = Self { flipped: 0, loading, passes_back };
+        let mut settings = Self { loading, ..Self::default() };
         for (name, value) in pragmas {
             if let Some(switch) = SWITCHES.iter().position(|(switch, _)| switch == name) {
                 settings.set(Switch(switch), *value != 0);

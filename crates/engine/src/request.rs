@@ -61,7 +61,10 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
         if keeps_reply && !matches!(rules.writes, Writes::Refused(_)) {
             claim_write_lock(&rules)?;
         }
-        let settings = Settings::from_session(&request.session.pragmas, is_load(request));
+        let mut settings = Settings::from_session(&request.session.pragmas, is_load(request));
+        settings.passes_back = settings.loading
+            && request.session.pragmas.iter().any(|it| it.0 == crate::PASS_BACK)
+            && lens.as_ref().is_some_and(|it| it.passes_back());
         let suspect_since = lens.as_ref().map_or(Version(0), |lens| lens.suspect_since());
         let connection = Work::LoadingSchema(host.db)
             .run(|| borrow_connection(shared, host, request, (app, lens), settings))??;

@@ -116,6 +116,9 @@ impl App {
         let mut tracer = Tracer::between(self, [client, newest]);
         let mut departures = Vec::new();
         for it in vacated.iter().filter(|it| has(&client.schema, it.place)) {
+            if !tracer.may_be_read(it.place)? {
+                continue;
+            }
             let mut later = self.between(client.version, newest.version);
             let dropping = later.find(|version| !has(&version.schema, it.place));
             let under = dropping.map(|it| published_under(&it)).transpose()?;
@@ -261,6 +264,11 @@ impl<'a> Tracer<'a> {
         let releases = app.path(client.version, newest.version).filter(|it| app.changes_rows(*it));
         let (releases, newest) = (releases.collect(), &newest.schema);
         Self { app, releases, newest, lineages: BTreeMap::new(), is_strict: true }
+    }
+
+    fn may_be_read(&self, place: Place) -> Result<bool> {
+        let effects = self.releases.iter().map(|it| self.app.effects(*it));
+        Ok(effects.collect::<Result<Vec<_>>>()?.iter().any(|it| it.reads(place)))
     }
 
     /// Where the releases after the client's take a column's values. A copy that is dropped in its

@@ -84,6 +84,10 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
         let name = &object.name;
         let fits = |row: &[Value]| trial.as_ref().map_or(Ok(()), |_| check_size(name, row));
         let computed = contents::stored_generated_columns(file, name)?;
+        // A migration may have put rows in it. The file's own tables are new, and their triggers may not compile yet.
+        if is_made(object) || object.kind != "table" || name == SEQUENCES {
+            sink(bare(contents::table_sql_with(file, name, &[])?.delete_all()))?;
+        }
         match trial
             .as_ref()
             .filter(|_| object.is_users_table() && (is_made(object) || !computed.is_empty()))
@@ -155,15 +159,13 @@ fn check_size(table: &str, row: &[Value]) -> Result<()> {
     }
 }
 
-/// Replaces all that the table holds, as a migration may have put rows in it. `check` sees more
-/// columns than are written.
+/// `check` sees more columns than are written.
 fn copy_rows(
     file: &Connection,
     [table, checked]: [&TableSql; 2],
     check: impl Fn(&[Value]) -> Result<()>,
     sink: Sink<'_>,
 ) -> Result<()> {
-    sink(bare(table.delete_all()))?;
     let mut inserts = Inserts::new(table, "ABORT");
     contents::each_row(file, &checked.select_all(), |mut row| {
         check(&row)?;

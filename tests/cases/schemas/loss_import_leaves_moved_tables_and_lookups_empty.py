@@ -1,6 +1,6 @@
 """An import leaves a moved table empty for older clients, and a column that became a lookup.
 
-The lookup's table comes last in the file. The app's other triggers must not fire for imported rows.
+The lookup's table comes last in the file. No other trigger may fire for imported rows, or fail the import.
 """
 
 import re
@@ -33,6 +33,13 @@ with cluster() as c, tempfile.TemporaryDirectory() as scratch:
     c.create("acme", "field")
     c.rows("acme/schema/1", "INSERT INTO people VALUES (1, 'Hull'), (2, 'York')")
     c.rows("acme/schema/1", "INSERT INTO jobs VALUES (1, 'Survey')")
+    for sql in [
+        "CREATE TABLE drafts(body)",
+        "CREATE VIRTUAL TABLE words USING fts5(body)",
+        "CREATE TRIGGER gone AFTER DELETE ON drafts BEGIN DELETE FROM words WHERE body = old.body; END",
+        "INSERT INTO drafts VALUES ('Pump')",
+    ]:
+        c.rows("acme", sql)
 
     file = Path(scratch, "acme.sqlite")
     assert c.cli("db", "export", "acme", file).returncode == 0
@@ -40,7 +47,7 @@ with cluster() as c, tempfile.TemporaryDirectory() as scratch:
     assert made.returncode == 0, made.stderr
 
     wanted, got = (
-        [c.rows(f"{db}/schema/1", f"SELECT * FROM {it}") for it in ("people", "jobs", "log")]
+        [c.rows(f"{db}/schema/1", f"SELECT * FROM {it}") for it in ("people", "jobs", "log", "drafts")]
         for db in ("acme", "copy")
     )
     finish(got == wanted, f"version 1 reads {got} in the import, and {wanted} in its source")

@@ -10,10 +10,10 @@
 //! `tidewater db create --from FILE` reads the file itself, and sends its rows:
 //!
 //! 1. `POST /v1/history/DB/import` with `{"region", "app"?}` replies `{"id", "schema", "declared",
-//!    "reserved", "retyped", "last"}`. `schema` has the statements that make the app's tables in stock
+//!    "reserved", "retyped", "late", "last"}`. `schema` has the statements that make the app's tables in stock
 //!    SQLite, `declared` its other objects as they were published, `reserved` the names that its live
-//!    versions have, `retyped` its tables with retyped columns, and `last` the statements to send after
-//!    the rows.
+//!    versions have, `retyped` its tables with retyped columns, `late` those to fill after the others,
+//!    and `last` the statements to send after the rows.
 //! 2. `POST /v1/history/DB/import/ID?batch=N` takes the next statements, encoded with postcard. The home
 //!    takes batches only in order, from 1, and only until the database is complete.
 //! 3. `PUT` to the same path with `?batches=COUNT` finishes the import, and replies with the database.
@@ -35,7 +35,7 @@ use serde_json::{Value, json};
 use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 use tidewater_control::{Body, Control, Described, Reservation, Segments, Wanted};
-use tidewater_engine::App;
+use tidewater_engine::{App, PASS_BACK};
 use tidewater_model::home::WholeCopy;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::sql::{Access, SqlRequest, Statement, batch_key, late_batch};
@@ -61,13 +61,15 @@ pub(super) async fn add_batch(
     number: u64,
     statements: Vec<Statement>,
 ) -> Result<()> {
-    let request = SqlRequest {
+    let mut request = SqlRequest {
         commands: chain([bare("BEGIN")].into_iter().chain(statements).chain([bare("COMMIT")])),
         close: true,
         access,
         idempotency_key: Some(batch_key(number)),
         ..SqlRequest::default()
     };
+    // Unlike a fork, a file has only the newest version's columns.
+    request.session.pragmas.extend((access == Access::Load).then(|| (PASS_BACK.into(), 1)));
     let deadline = Instant::now() + PATIENCE.0;
     loop {
         match copy.sql(request.clone()).await.and_then(|reply| check(&reply)) {
@@ -287,6 +289,7 @@ pub(super) async fn begin(
     }
     let versions = versions(&history.0.control, app.as_deref()).await?;
     let versions = versions.up_to(versions.open_to(&name, Version(0), false));
+    let late = versions.imported_last()?;
     let versions = Vec::from_iter(versions.between(versions.oldest_live(), versions.newest()));
     let newest = versions.last();
     let version = newest.map_or(Version(0), |newest| newest.version);
@@ -311,7 +314,7 @@ pub(super) async fn begin(
     history.park(copy);
     Ok(Json(json!({
         "id": id, "schema": schema, "declared": declared, "reserved": reserved, "retyped": untyped,
-        "last": last,
+        "late": late, "last": last,
     })))
 }
 

@@ -49,7 +49,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use tidewater_model::planted::planted;
 use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{Code, Result, StorageClass, ValueRef, Version};
-use tidewater_sqlite::clients::FORMER_TRIGGER;
+use tidewater_sqlite::clients::{FORMER_TRIGGER, PASSING_BACK};
 use tidewater_sqlite::declared::{Declarations, declare};
 
 #[derive(Debug, Default)]
@@ -253,6 +253,11 @@ impl Lens {
 
     pub fn tables(&self) -> impl ExactSizeIterator<Item = &Captured> {
         self.tables.values()
+    }
+
+    /// Whether its writes keep something up that only older versions have.
+    pub fn passes_back(&self) -> bool {
+        self.entries.iter().any(|it| it.name.contains(PASSING_BACK))
     }
 
     pub fn loose_keys(&self) -> &[LooseKey] {

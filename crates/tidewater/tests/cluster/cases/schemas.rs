@@ -161,4 +161,6 @@ cases! {
     wrong_older_clients_search_misses_the_writes_that_newer_clients_pass_back,
     wrong_rebuild_for_another_column_drops_converting_triggers_unannounced,
     wrong_withdrawal_gives_a_seeded_parents_children_to_a_row_of_the_workspace,
+    loss_import_leaves_moved_tables_and_lookups_empty,
+    loss_import_leaves_a_converted_column_empty_and_older_clients_save_that,
 }
