@@ -32,3 +32,4 @@ that is `NOT NULL`. Foreign keys are off. Each sample takes an upgrade, so a wid
 
 - That the newest client's deletes need no trial. The generated histories found a condition on one.
 - That every column can be NULL in a sample. In a table with no primary key, the triggers find their row by some other column.
+- That any row of a copy can be inserted alone. A tester, which was a model, had a sound move of a column into a child table refused, since the sample had no parent.

@@ -8,4 +8,5 @@
 - **Tried and dropped:** Testing each change, as for a client, would fail a rebuild that carries a value from before the lock, and a file that rounds in a second statement.
 - **Wrong guesses:** That only a home needs the test. A version is tried on a copy, so a forbidden seed was published, and would have failed every new database.
 - **Cost:** Two scans of each table that a locked app's migration writes.
+- **Still open:** If the file also retypes the column, its old values count as forbidden already, and hide as many new ones.
 - **Tests:** `promise_locked_apps_backfill_stores_values_that_break_the_lock` and `an_upgrade_fails_if_it_stores_what_the_lock_forbids`.

@@ -6,9 +6,12 @@
 - **Cause:** SQLite deletes the row and inserts another, and every trigger inherits the `REPLACE`. We kept only the row's own hidden columns, and guessed from the triggers' text which of them to empty.
 - **Fix:** The insert now reads the row that it replaces (`sqlite/src/replacing.rs`), and the lens marks the triggers that write what the client can't see (`lens/saves.rs`).
   Those take the write for an update of the columns that changed. A foreign key that the client lacks takes no action if its parent's key stays, and the write fails if the key changes from under children.
-  A trigger that only inherits the `REPLACE` deletes no row by a newer key, keeps the columns that it doesn't list, and keeps its own `OR IGNORE`.
+  A trigger that only inherits the `REPLACE` deletes no row by a newer key, and keeps the columns that it doesn't list.
 - **Tried and dropped:** These went no further than a design. Emptying a derived column when its inputs change needs proof that the insert's trigger will fill it, which is the guess that had failed.
   Only skipping the cascade doubles the rows that an insert's trigger adds to a child. Firing the delete's triggers when the key changes can remove the new row, if they go by another key.
+- **Wrong guesses:** A tester of this fix, also a model, broke three. Letting a trigger keep its own `OR IGNORE` spared a lookup's entry, but left a table's copy stale, so it inherits the `REPLACE` again.
+  Children that an insert's trigger makes were doubled where no update's trigger could take over, so those are still deleted first. And a `BEFORE` trigger can convert too.
 - **Cost:** Such a `REPLACE` seeks its row once more. Every insert of that client into such a table is compiled as for a table with a trigger.
 - **Still open:** If a `REPLACE` gives a row another id, a copy that lacks the unique key keeps the old row too, as in SQLite. With `recursive_triggers` on, every trigger sees a delete and an insert.
+  In a table with no `INTEGER PRIMARY KEY`, triggers that go by the rowid also see an insert, which leaves a stale entry in a newer search index.
 - **Tests:** `versions/saves.rs` and `versions/laws`, `loss_replace_by_a_unique_key_never_reaches_a_converted_column`, and the three cases `loss_older_clients_replace_*`.

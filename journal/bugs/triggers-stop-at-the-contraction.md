@@ -10,6 +10,7 @@
 - **Tried and dropped:** An [earlier try](cascade-skips-a-dropped-tables-trigger.md) at firing a dropped table's triggers corrupted indexes. So newer clients fire none that is replaced, none whose index a later
   migration writes, and none that was dropped before cluster version 5, since that index may already lack entries.
 - **Wrong guesses:** That a trigger which names `old.cents` beside `cents` adds to it. The generated histories showed that a second conversion then looked like the first one's replacement.
+  And that any one-way trigger with a hidden result converts. A tester of this fix, also a model, had a search index wait for that trigger's update, so such a table keeps SQLite's behaviour.
 - **Cost:** A log or a total that a dropped table's trigger kept now counts newer clients' writes too, until that table's versions are retired.
 - **Tests:** `versions/laws`, `versions/in_step.rs`, and the cases `loss_trigger_that_converts_both_ways_*`, `loss_column_that_is_converted_twice_*`, `wrong_older_clients_search_misses_*`,
   `wrong_older_client_stops_firing_*`, `wrong_conversion_in_one_direction_*` and `stop_generated_column_on_a_tables_copy_*`.

@@ -24,7 +24,7 @@ pub const CONVERTING_TRIGGER: &str = "__hidden__former_trigger_converting";
 pub const STEPWISE_TRIGGER: &str = "__hidden__former_trigger_stepwise";
 
 /// Is in the name of a former trigger that only keeps a dropped table or column up for older clients. No other
-/// fires while a connection is loading.
+/// fires for an [import](crate::load_passing_back).
 pub const PASSING_BACK: &str = "__hidden__former_trigger_back";
 
 /// Begins the name of a trigger on one of the newest version's views, which the client's version lacks.
@@ -67,7 +67,7 @@ pub fn only_on(kinds: &[OnConflict]) -> String {
 /// Whether a statement fires a trigger, as far as [`only_on`], [`CONVERTING_TRIGGER`] and [`PASSING_BACK`] have a say.
 #[unsafe(export_name = "twFires")]
 extern "C" fn fires(parse: Parse, trigger: Trigger, on_error: u8) -> bool {
-    if parse.db().is_loading() {
+    if parse.db().passes_back() {
         let mark = PASSING_BACK.as_bytes();
         return trigger
             .name()

@@ -61,6 +61,7 @@ pub fn start_loading(connection: &Connection) -> rusqlite::Result<()> {
 
 /// Has a connection that is loading fire the triggers that [pass writes back](clients::PASSING_BACK).
 pub fn load_passing_back(connection: &Connection) -> rusqlite::Result<()> {
+    Db::of(connection).passes_back_mut().set(true);
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, true).map(drop)
 }
 

@@ -111,14 +111,11 @@ fn named(first: Option<Trigger>, prefix: &'static str) -> impl Iterator<Item = T
     all.filter(move |it| it.name().is_some_and(|name| name.starts_with(prefix)))
 }
 
-/// Gives the conflict policy for a trigger's statement. SQLite would override its `own` with that of
-/// the statement that fired the trigger, and so replace rows where its author chose to ignore a conflict.
+/// Gives the conflict policy for a trigger's statement, and notes whether that is a `REPLACE` which it only
+/// inherits. An import's inserts say `OR ABORT` for their own rows alone.
 #[unsafe(export_name = "twStepPolicy")]
 extern "C" fn step_policy(parse: Parse, inherited: u8, own: u8) -> u8 {
-    let is_marked = || OnReplace::of(parse.trigger_name()).is_some();
-    let is_own = parse.db().is_loading()
-        || inherited == OE_Default
-        || inherited == OE_Replace && own != OE_Default && is_marked();
+    let is_own = inherited == OE_Default || parse.db().passes_back();
     parse.inherits_replace_mut().set(!is_own && inherited == OE_Replace && own != OE_Replace);
     if is_own { own } else { inherited }
 }

@@ -127,8 +127,18 @@ impl Table<'_> {
                 !it.inputs.is_disjoint(&one.outputs) && !it.outputs.is_disjoint(&one.inputs)
             })
         };
-        // A declared trigger with no way back, whose result the client sees, may be any rule of the newest version's.
-        let is_unseen = |it: &Conversion| it.outputs.iter().all(|it| self.is_hidden(*it));
+        // A declared trigger with no way back may be any rule of the newest version's. It converts only if the
+        // client can't see its result, and no trigger waits for the update that writes that.
+        let is_hidden = |it: &Conversion| it.outputs.iter().all(|it| self.is_hidden(*it));
+        let (hiding, rest): (Vec<_>, Vec<_>) =
+            all.iter().partition(|it| it.0.as_ref().is_some_and(is_hidden));
+        let results = hiding.iter().flat_map(|it| &it.0).flat_map(|it| it.outputs.iter().copied());
+        let results = Columns::from_iter(self.stored.with_generated_from(results.collect()));
+        let is_awaited = rest.iter().any(|(_, it)| {
+            it.write == Write::Update
+                && !self.columns_in(&it.tokens, it.tokens.all()).is_disjoint(&results)
+        });
+        let is_unseen = |it: &Conversion| is_hidden(it) && !is_awaited;
         let (mut converting, mut others) = (Vec::new(), Vec::new());
         for (conversion, trigger) in &all {
             let is_former = trigger.entry.name.starts_with(FORMER_TRIGGER);

@@ -40,6 +40,16 @@ pub fn mark(entries: &mut Vec<Entry>, storage: &Storage, [newest, client]: [&Sch
         }
         marks.into_iter().for_each(|(at, mark)| add_mark(&mut entries[at], mark));
         entries.push(table.trigger(format!("{SAVES}{}", stored.id), "AFTER INSERT", "SELECT 1;"));
+        // A trigger that a save fires would add its children again, beside the old ones.
+        let is_refilled = |key: &&ForeignKey| {
+            let mut fired = triggers.iter().filter(|it| {
+                it.fired_by == Write::Insert && it.mark(&triggers) != Some(OnReplace::SkipsSaves)
+            });
+            key.on_delete() == OnDelete::Cascade
+                && storage.table(key.child).is_some_and(|it| it.primary_key != key.columns)
+                && fired.any(|it| it.filled.contains(&names.table(key.child)))
+        };
+        let refilled = Vec::from_iter(keys.extract_if(.., |it| is_refilled(it)));
         // Triggers make the rows of a copy again.
         let is_kept_up = |child: Target| {
             [Write::Insert, Write::Update].iter().all(|write| {
@@ -49,7 +59,9 @@ pub fn mark(entries: &mut Vec<Entry>, storage: &Storage, [newest, client]: [&Sch
         keys.retain(|it| {
             it.on_delete() != OnDelete::Refuse && !is_kept_up((names.table(it.child), None))
         });
-        entries.extend((!keys.is_empty()).then(|| table.guard(&keys)));
+        if !keys.is_empty() || !refilled.is_empty() {
+            entries.push(table.before_replace(&keys, &refilled));
+        }
     }
 }
 
@@ -68,6 +80,8 @@ struct Judged {
     fired_by: Write,
     /// Those that the client can't see.
     targets: BTreeSet<Target>,
+    /// The tables among those that it inserts into.
+    filled: BTreeSet<String>,
     /// Whether it runs after the write, and has no other targets.
     is_unseen: bool,
     /// Whether it may take a save for an update. Every trigger that writes one of its tables must.
@@ -119,12 +133,12 @@ impl Table<'_> {
 
     fn judge_one(&self, at: usize, trigger: &TriggerText) -> Judged {
         let (tokens, mut targets) = (&trigger.tokens, BTreeSet::new());
-        let (mut is_seen, mut computes) = (false, false);
+        let (mut is_seen, mut computes, mut filled) = (false, false, BTreeSet::new());
         for step in &trigger.steps {
             match &step.target {
-                // A test of the new row must still run, and one of a changed row does no harm.
-                None => is_seen |= trigger.fired_by == Write::Insert,
-                Some((_, table)) if !self.is_named(table) && !self.client_has(table) => {
+                None => {}
+                Some((write, table)) if !self.is_named(table) && !self.client_has(table) => {
+                    filled.extend((*write == Write::Insert).then(|| table.to_ascii_lowercase()));
                     targets.insert((table.to_ascii_lowercase(), None));
                 }
                 Some((Write::Update, table)) => {
@@ -157,10 +171,11 @@ impl Table<'_> {
             at,
             fired_by: trigger.fired_by,
             may_save: is_own || is_unseen && !needs_rowid,
-            derives: is_own || trigger.is_after && computes,
+            derives: is_own || computes,
             reads_values: of_row().any(|at| self.is_value(tokens, at)),
             is_unseen,
             targets,
+            filled,
         }
     }
 
@@ -181,8 +196,9 @@ impl Table<'_> {
             && values.any(|it| self.names.column(table.id, it.id).eq_ignore_ascii_case(&name))
     }
 
-    /// Refuses a `REPLACE` that would take these children from a row by giving that another key.
-    fn guard(&self, keys: &[&ForeignKey]) -> Entry {
+    /// Refuses a `REPLACE` that would take the children of these `keys` from a row by giving that another key,
+    /// and deletes those that are `refilled`.
+    fn before_replace(&self, keys: &[&ForeignKey], refilled: &[&ForeignKey]) -> Entry {
         let column = |table, id| quote(&self.names.column(table, id));
         let (mut listed, mut tests) = (BTreeSet::new(), String::new());
         for key in keys {
@@ -202,6 +218,16 @@ impl Table<'_> {
                 "SELECT RAISE(ABORT, {message}) WHERE ({}) AND EXISTS (SELECT 1 FROM {} WHERE ({old}) = ({})); ",
                 Vec::from_iter(changed).join(" OR "),
                 quote(&self.names.table(key.child)),
+                commas(key.columns.iter().map(|it| column(key.child, *it)))
+            );
+            listed.extend(parents);
+        }
+        for key in refilled {
+            let parents = key.parent_columns.iter().map(|it| column(key.parent, *it));
+            tests += &format!(
+                "DELETE FROM {} WHERE ({}) = ({}); ",
+                quote(&self.names.table(key.child)),
+                commas(parents.clone().map(|it| format!("OLD.{it}"))),
                 commas(key.columns.iter().map(|it| column(key.child, *it)))
             );
             listed.extend(parents);

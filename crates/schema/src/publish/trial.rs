@@ -9,7 +9,9 @@ use super::script::{bound, bounded};
 use super::trial_rows::{Row, SampleRows};
 use crate::departures::{Place, column_at, has};
 use crate::effects::Write;
+use crate::keys::ForeignKey;
 use crate::names::Names;
+use crate::plan::Plan;
 use crate::sql::{commas, quote};
 use crate::{App, Inputs, Lens, upgrade};
 use rusqlite::{Connection, MAIN_DB};
@@ -105,6 +107,15 @@ impl<'a> Trial<'a> {
         })
     }
 
+    fn has_newer_parent(&self, at: &AppVersion, table: &Table) -> bool {
+        let is_newer = |it: ForeignKey| {
+            it.child == table.id
+                && it.parent != table.id
+                && self.client.schema.table(it.parent).is_none()
+        };
+        Plan::storage_of(at).is_ok_and(|storage| ForeignKey::all(&storage).any(is_newer))
+    }
+
     fn from(&self) -> Place {
         (self.table.id, self.column.id)
     }
@@ -139,7 +150,7 @@ impl<'a> Trial<'a> {
         };
         let writes =
             Vec::from_iter(all.iter().map(|it| Some([it.row.insert(self.table), set(it)])));
-        let (write, sql) = first_unnoticed(all, &writes, empty, heirs)?;
+        let (write, sql) = first_unnoticed(all, &writes, Some(empty), heirs)?;
         Some(Missed { by_newest: false, write, sql })
     }
 
@@ -194,29 +205,38 @@ impl<'a> Trial<'a> {
         let writes = Vec::from_iter(all.iter().map(writes));
         all.iter_mut().try_for_each(|it| it.database.speak(at)).and(empty.speak(at))?;
         let (original, delete) = ([self.from()], format!("DELETE FROM {}", quote(&table.name)));
-        let stays = |it: &&Migrated| with_table && it.database.ignores(&delete, &original);
+        // A row that holds only a part of the original's means nothing without the other parts.
+        let is_part = table.id != self.table.id
+            && (!with_table
+                || table.columns.len() < self.table.columns.len()
+                || self.has_newer_parent(at, table));
+        let stays =
+            |it: &&Migrated| with_table && !is_part && it.database.ignores(&delete, &original);
         let deleted = || {
             Some((
                 Write::Delete,
                 format!("{delete}, for a row such as {}", all.iter().find(stays)?.row),
             ))
         };
-        let (write, sql) = first_unnoticed(all, &writes, empty, &original).or_else(deleted)?;
+        let (write, sql) = first_unnoticed(all, &writes, (!is_part).then_some(&*empty), &original)
+            .or_else(deleted)?;
         Some(Missed { by_newest: true, write, sql })
     }
 }
 
 /// `writes` has an insert and an update that give each sample's values. This finds one that leaves the `watched`
-/// columns as they are for a sample with another copy.
+/// columns as they are for a sample with another copy. The inserts are tried only if there is an `empty` database.
 fn first_unnoticed(
     all: &[Migrated],
     writes: &[Option<[String; 2]>],
-    empty: &Database,
+    empty: Option<&Database>,
     watched: &[Place],
 ) -> Option<(Write, String)> {
     let samples = all.iter().zip(writes).filter_map(|(it, writes)| Some((it, writes.as_ref()?)));
-    let samples =
-        Vec::from_iter(samples.map(|(it, writes)| (it, writes, empty.after(&writes[0], watched))));
+    let samples = Vec::from_iter(
+        samples
+            .map(|(it, writes)| (it, writes, empty.and_then(|it| it.after(&writes[0], watched)))),
+    );
     for (one, _, inserted) in &samples {
         for (_, [insert, update], also_inserted) in
             samples.iter().filter(|it| it.0.copy != one.copy)

@@ -204,3 +204,32 @@ fn a_write_that_is_passed_back_keeps_the_originals_total_up() {
     fleet.sql(1, "INSERT INTO quotes(title) VALUES ('Tap')");
     assert_eq!(fleet.sql(1, "SELECT n FROM totals"), "2");
 }
+
+#[test]
+fn a_derived_columns_own_triggers_fire_for_an_older_clients_insert() {
+    let release = "ALTER TABLE quotes ADD key; CREATE TABLE keys(key);
+        CREATE TRIGGER a AFTER INSERT ON quotes BEGIN UPDATE quotes SET key = lower(new.title) WHERE id = new.id; END;
+        CREATE TRIGGER b AFTER UPDATE OF key ON quotes BEGIN INSERT INTO keys VALUES (new.key); END;";
+    let mut fleet = published(&[QUOTES, release]).unwrap();
+    fleet.sql(1, "INSERT INTO quotes(title) VALUES ('Pump')");
+    assert_eq!(fleet.sql(2, "SELECT key FROM keys"), "'pump'");
+}
+
+#[test]
+fn a_column_may_move_into_a_child_table() {
+    let back = "BEGIN UPDATE quotes SET title = new.title WHERE id = new.of AND title IS NOT new.title; END;";
+    let forward = "BEGIN DELETE FROM titles WHERE of = new.id AND new.title ISNULL;
+        INSERT INTO titles SELECT new.id, new.title WHERE new.title NOTNULL
+        ON CONFLICT DO UPDATE SET title = excluded.title WHERE title IS NOT excluded.title; END;";
+    let expand = format!(
+        "CREATE TABLE titles(of INTEGER PRIMARY KEY REFERENCES quotes ON DELETE CASCADE, title TEXT);
+         INSERT INTO titles SELECT id, title FROM quotes WHERE title NOTNULL;
+         CREATE TRIGGER a AFTER INSERT ON quotes {forward} CREATE TRIGGER b AFTER UPDATE OF title ON quotes {forward}
+         CREATE TRIGGER c AFTER INSERT ON titles {back} CREATE TRIGGER d AFTER UPDATE ON titles {back}"
+    );
+    let contract = "DROP TRIGGER a; DROP TRIGGER b; DROP TRIGGER c; DROP TRIGGER d; ALTER TABLE quotes DROP title";
+    let mut fleet = published(&[QUOTES, &expand, contract]).unwrap();
+    fleet.sql(1, "INSERT INTO quotes(id) VALUES (1)");
+    fleet.sql(3, "INSERT INTO titles VALUES (1, 'Pump')");
+    assert_eq!(fleet.sql(1, "SELECT title FROM quotes"), "'Pump'");
+}

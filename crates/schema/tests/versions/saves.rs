@@ -132,3 +132,54 @@ fn a_copy_keeps_its_own_columns_if_the_row_gets_another_id() {
     fleet.sql(1, "REPLACE INTO quotes(ref, title) VALUES ('a', 'Tap')");
     assert_eq!(fleet.sql(2, "SELECT * FROM offers"), "2|'a'|'Tap'|NULL|'kept'");
 }
+
+#[test]
+fn a_copy_whose_trigger_ignores_conflicts_still_gets_the_row() {
+    for stamp in ["", "UPDATE quotes SET price = 0 WHERE id = new.id;"] {
+        let copy = format!(
+            "CREATE TABLE offers(id INTEGER PRIMARY KEY, ref UNIQUE, title);
+             CREATE TRIGGER a AFTER INSERT ON quotes BEGIN INSERT OR IGNORE INTO offers VALUES (new.id, new.ref, new.title); END;
+             CREATE TRIGGER b AFTER UPDATE OF title ON quotes BEGIN UPDATE offers SET title = new.title WHERE id = new.id; {stamp} END;"
+        );
+        let mut fleet = published(&[QUOTES, &copy]).unwrap();
+        for (id, title) in [(1, "'Pump'"), (1, "'Tap'"), (2, "'Tank'")] {
+            fleet.sql(1, &format!("REPLACE INTO quotes VALUES ({id}, 'a', {title}, 5)"));
+            assert_eq!(fleet.sql(2, "SELECT id, title FROM offers"), format!("{id}|{title}"));
+        }
+    }
+}
+
+#[test]
+fn children_that_triggers_make_are_not_made_twice() {
+    let fill = "INSERT INTO tags SELECT new.id, value FROM json_each(new.title);";
+    let check = "SELECT RAISE(ABORT, 'no list') WHERE json_type(new.title) <> 'array';";
+    for (more, has_twin) in
+        [("", true), (check, true), ("INSERT INTO log VALUES (1);", true), ("", false)]
+    {
+        let mut release = format!(
+            "CREATE TABLE tags(of REFERENCES quotes ON DELETE CASCADE, tag);
+             CREATE TRIGGER a AFTER INSERT ON quotes BEGIN {more} {fill} END;"
+        );
+        if has_twin {
+            release += &format!(
+                "CREATE TRIGGER b AFTER UPDATE ON quotes BEGIN {more} DELETE FROM tags WHERE of = new.id; {fill} END;"
+            );
+        }
+        let mut fleet = published(&[QUOTES.to_owned() + AUDIT, release]).unwrap();
+        fleet.sql(1, "REPLACE INTO quotes(id, title) VALUES (1, '[1, 2]'), (1, '[3]'), (1, '[3]')");
+        assert_eq!(fleet.sql(2, "SELECT tag FROM tags"), "3", "{more} {has_twin}");
+    }
+}
+
+#[test]
+fn a_trigger_that_converts_before_an_update_converts_it_too() {
+    let [expand, contract] = column_conversion("quotes", ["price", "cents"], 0);
+    let mut fleet = published(&[
+        QUOTES,
+        &expand.replace("AFTER UPDATE OF price", "UPDATE OF price"),
+        &contract,
+    ])
+    .unwrap();
+    fleet.sql(1, "REPLACE INTO quotes(id, price) VALUES (1, 4), (1, 7)");
+    assert_eq!(fleet.sql(2, "SELECT price, cents FROM quotes"), "7|700");
+}

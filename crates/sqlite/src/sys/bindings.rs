@@ -34,17 +34,18 @@ structures! {
             pub encoding: u8 = "enc" @ 96;
             pub auto_commit: u8 = "autoCommit" @ 97;
             malloc_failed: u8 = "mallocFailed" @ 99;
-            pub changes, changes_mut: i64 = "nChange" @ 136;
-            pub total_changes, total_changes_mut: i64 = "nTotalChange" @ 144;
-            init_busy: u8 = "init.busy" @ 237;
-            pub pre_update: Option<PreUpdate> = "pPreUpdate" @ 408;
-            pub has_retyped, has_retyped_mut: bool = "twHasRetyped" @ 160;
+            pub changes, changes_mut: i64 = "nChange" @ 144;
+            pub total_changes, total_changes_mut: i64 = "nTotalChange" @ 152;
+            init_busy: u8 = "init.busy" @ 245;
+            pub pre_update: Option<PreUpdate> = "pPreUpdate" @ 416;
+            pub has_retyped, has_retyped_mut: bool = "twHasRetyped" @ 168;
             pub is_loading, is_loading_mut: bool = "twIsLoading" @ 109;
-            pub gives_stored, gives_stored_mut: bool = "twGivesStored" @ 111;
-            pub saw_short_record, saw_short_record_mut: bool = "twSawShortRecord" @ 110;
-            pub journals, journals_mut: bool = "twJournals" @ 121;
-            pub spills_rowids, spills_rowids_mut: bool = "twSpillsRowids" @ 120;
-            pub rowid_seed, rowid_seed_mut: u64 = "twRowidSeed" @ 112;
+            pub passes_back, passes_back_mut: bool = "twPassesBack" @ 110;
+            pub gives_stored, gives_stored_mut: bool = "twGivesStored" @ 112;
+            pub saw_short_record, saw_short_record_mut: bool = "twSawShortRecord" @ 111;
+            pub journals, journals_mut: bool = "twJournals" @ 129;
+            pub spills_rowids, spills_rowids_mut: bool = "twSpillsRowids" @ 128;
+            pub rowid_seed, rowid_seed_mut: u64 = "twRowidSeed" @ 120;
         }
         calls {
             pub run_out_of_memory() = "sqlite3OomFault(it)";
