@@ -47,13 +47,14 @@ def ends_at_release(t: Truth, line: Json) -> bool:
     said = re.search(r"the release in record (\d+)", line["message"])
     if not said or line["op"] != "listen" or line["version"]:
         return False
-    before, after = (t.pasts[line["db"]].state(int(said[1]) - back) for back in (1, 0))
-    if not before or not after:
-        return True
+    past, lsn = t.pasts[line["db"]], int(said[1])
+    before, after = past.state(lsn - 1), past.state(lsn)
+    if not before or not after:  # The model can't place every record, but this one must exist.
+        return any(it.lsn >= lsn for it in past.records.values())
     old, new = (t.model.plans[it.version] for it in (before, after))
     is_reused = any(names(old).get(name, it) != it for name, it in names(new).items())
-    is_withdrawal = new["stamp"] != new["version"]
-    return is_reused or is_withdrawal or bool(set(old["tables"]) - set(new["tables"]))
+    is_back = bool(unfollowable(t, before.version, after.version))
+    return is_reused or is_back or bool(set(old["tables"]) - set(new["tables"]))
 
 
 def stream_ends(t: Truth) -> None:

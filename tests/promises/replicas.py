@@ -53,7 +53,7 @@ class Host:
         line: Json = {"t0": micros(), "db": db.id, "version": file.version, "at": None}
         line |= {"file": file.name, "node": file.node, "via": "replica", "wid": wid}
         if answer := self.node.ask("sync", order | {"write": write}, seconds):
-            line |= answer | outcome(answer)
+            line |= answer | outcome(answer) | cause_of(answer)
         else:
             self.node.kill()
             line |= {"status": NO_REPLY, "message": "killed"}
@@ -74,6 +74,8 @@ class Host:
         op = ["put", "marks", wid % 3, {"w": wid, "secret": file.db.secret}]
         world.note("intent", wid=wid, db=file.db.id, version=file.version, ops=[op], doomed=False)
         line = self.sync(file, 12, model.statement(world.plans[1], op), wid)
+        if cause_of(line):  # The sync's line is judged by the cause, and the write by its own code.
+            line |= outcome(line)
         world.note("write", line | {"op": "write", "tables": None})
 
     def turn(self) -> None:
@@ -100,6 +102,12 @@ def outcome(answer: Json) -> Json:
         return {"status": 200}
     code = re.search(r'(?:code\\*": ?|invalid type: string )\\*"([A-Z_]+)', answer["message"])
     return {"status": 400, "code": code[1]} if code else {"status": NO_REPLY}
+
+
+def cause_of(answer: Json) -> Json:
+    """A failed download has the code OUTCOME_UNKNOWN, and a lasting cause's in its message."""
+    cause = re.search(r"could not be synced \(([A-Z_]+): ", answer.get("message", ""))
+    return {"code": cause[1]} if cause else {}
 
 
 def can_reach(c: Client, file: File) -> bool:

@@ -205,9 +205,17 @@ mod tests {
 
     /// The columns that lead from the last table to its owner.
     fn way_after(second: &str) -> Result<Vec<String>, String> {
-        let (mut app, cluster_version) = (App::default(), RESTATED_SINCE);
+        way_under(second, ClusterVersion(4), false)
+    }
+
+    fn way_under(
+        second: &str,
+        cluster_version: ClusterVersion,
+        retires: bool,
+    ) -> Result<Vec<String>, String> {
+        let mut app = App::default();
         for sql in [FIRST, second] {
-            let (sql, retire_before) = (sql.into(), Some(app.newest().next()));
+            let (sql, retire_before) = (sql.into(), retires.then(|| app.newest().next()));
             let migration = Migration { sql, retire_before, cluster_version, ..Default::default() };
             app.push(publish(&app, &migration).map_err(|it| it.to_string())?.into());
         }
@@ -221,16 +229,15 @@ mod tests {
     fn rules_follow_renames_until_they_are_replaced() {
         let renames = "ALTER TABLE jobs RENAME TO tasks; ALTER TABLE tasks RENAME tech TO who";
         assert_eq!(way_after(renames).unwrap(), ["visits.job", "tasks.who"]);
+        assert_eq!(way_under(renames, RESTATED_SINCE, false), way_after(renames));
         assert_eq!(way_after("PRAGMA sync = 'visits by n'").unwrap(), ["visits.n"]);
-        assert_eq!(
-            way_after("DROP TABLE jobs; PRAGMA sync = 'visits none'; PRAGMA sync = 'jobs none'")
-                .unwrap(),
-            [""; 0]
-        );
+        assert_eq!(way_after("DROP TABLE jobs; PRAGMA sync = 'visits none'").unwrap(), [""; 0]);
     }
 
     #[test]
     fn a_release_that_could_change_a_rules_meaning_must_state_it_again() {
+        // Some of these would strand a live version's writes.
+        let way_after = |second: &str| way_under(second, RESTATED_SINCE, true);
         let rebuild = |columns: &str, values: &str| {
             format!(
                 "CREATE TABLE new(id TEXT PRIMARY KEY, rate REAL, {columns});

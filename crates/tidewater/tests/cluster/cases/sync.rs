@@ -46,6 +46,7 @@ cases! {
     wrong_phone_keeps_deleted_rows_of_a_keyless_table_after_a_vacuum,
     wrong_phone_misreads_a_retyped_column_and_deletes_the_wrong_rows,
     wrong_phones_changes_function_counts_the_packages_own_write,
+    wrong_phones_distinct_keeps_two_spellings_of_a_retyped_value fails with "counts [[1]], and the phone [[2]]",
     wrong_pulled_file_gives_out_a_used_autoincrement_key,
     wrong_replicas_write_commits_and_gets_a_code_that_means_not_applied,
     wrong_retried_transaction_is_applied_twice_after_a_backup_is_put_back,
