@@ -46,10 +46,14 @@ whose values are rounded to cents where they fit cents.
 | --- | --- |
 | Refuse the release | Releases of 0.5.0 have changed units already, and a mistaken unit could never be corrected |
 | The writer's unit alone | The manual of 0.5.0 has a pragma correct older rows, which would have gone back to 1970. A client that updates another column also becomes the row's writer |
-| The writer's unit, and a misfit where that lands at the start of 1970 and another of the column's units doesn't | Chosen. A release that writes no rows corrects such numbers instead |
+| The writer's unit, and a misfit where that lands at the start of 1970 and another of the column's units doesn't | The first fix. A tester showed that it misses the other direction: an older client's edit of a name moved a birth in 1975 to 7382 |
+| The writer's unit, and a misfit where that gives a strange time and another of the column's units a likely one | Chosen. Where the writer's unit gives no time at all, the other counts |
 
-So a number's size only ever causes a refusal, except under a release that the manual describes as a correction.
+Between two possible readings, a number's size only causes a refusal, except after a release that states a unit and leaves the rows alone. The manual describes that as a correction.
+The first fix knew such a release by its lacking the word `UPDATE`, and `ON UPDATE CASCADE` fooled it. It now goes by the statements that write and name the column.
 
 ## The comparison with PostgreSQL
 
-`promise_random_queries_agree_with_postgresql` makes queries over retyped columns, a changed unit, views with unions, subqueries and misfits.
+`promise_random_queries_agree_with_postgresql` makes queries over retyped columns, a changed unit, views with unions, subqueries and misfits. Seeds 101 to 108 gave 20,800 queries and no
+wrong answer: 18,494 had PostgreSQL's rows, 2,007 were refused for a misfit, 184 failed in both for a subquery's rows, and PostgreSQL refused 107. We refused 5 others with a clear error,
+and answered 3 in which PostgreSQL ran a subquery with several rows and we did not need it. No query that filtered its misfits out was refused for one.

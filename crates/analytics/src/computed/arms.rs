@@ -29,6 +29,8 @@ pub enum Arm {
     Null,
     /// A whole number that is written out.
     Integer,
+    /// Text with no digit, such as `'never'`, that is written out. A formula may pass it on.
+    Word,
     Formula,
 }
 
@@ -51,7 +53,7 @@ pub fn arms_of_view(schema: &Schema, name: &str) -> Option<Vec<BTreeSet<Arm>>> {
             for (place, arms) in all.iter_mut().enumerate() {
                 let arm = found.as_ref().and_then(|it| it.get(place).copied());
                 match (choice, arm.unwrap_or(Arm::Formula)) {
-                    (None, arm) => _ = arms.insert(arm),
+                    (None, arm) | (_, arm @ Arm::Word) => _ = arms.insert(arm),
                     (_, Arm::Column(table, column))
                         if arms.contains(&Arm::Formula)
                             && !arms.contains(&Arm::Column(table, column)) =>
@@ -85,8 +87,10 @@ fn marked_tables(schema: &Schema, views: &[&Object]) -> rusqlite::Result<Connect
     for index in indexes_on(schema, &tables) {
         connection.execute(&index.sql, [])?;
     }
-    connection
-        .execute(&format!("CREATE TABLE {CONSTANTS} (none {MARK}none, whole {MARK}whole)"), [])?;
+    connection.execute(
+        &format!("CREATE TABLE {CONSTANTS} (none {MARK}none, whole {MARK}whole, word {MARK}word)"),
+        [],
+    )?;
     Ok(connection)
 }
 
@@ -104,6 +108,7 @@ fn last_arms(
     let arm = |marked: String| match marked.strip_prefix(MARK)? {
         "none" => Some(Arm::Null),
         "whole" => Some(Arm::Integer),
+        "word" => Some(Arm::Word),
         ids => {
             let (table, column) = ids.split_once('_')?;
             Some(Arm::Column(TableId(table.parse().ok()?), ColumnId(column.parse().ok()?)))
@@ -178,7 +183,10 @@ impl Variant {
                 found
             } else if let Some((place, (values, next))) = choice.zip(choices(tokens, at)) {
                 let value = values[place.min(values.len() - 1)].clone();
-                (format!("({})", self.plain(tokens, value, true)), next)
+                let constant =
+                    stand_in(tokens, value.start, value.end).filter(|it| it.1 == value.end);
+                let value = constant.map_or_else(|| self.plain(tokens, value, true), |it| it.0);
+                (format!("({value})"), next)
             } else if tokens.is(at, "(") {
                 let inner = self.compound(tokens, tokens.inside(at), is_selected);
                 (format!("({inner})"), tokens.after(at))
@@ -200,8 +208,12 @@ fn stand_in(tokens: &Tokens<'_>, at: usize, end: usize) -> Option<(String, usize
         let is_null = tokens.is(at + 2, "NULL") && tokens.is(at + 3, "AS");
         return Some((if is_null { constant("none") } else { "''".into() }, tokens.after(at + 1)));
     }
-    let name = match tokens.word(at).parse::<i64>() {
+    let word = tokens.word(at);
+    let name = match word.parse::<i64>() {
         Ok(_) => "whole",
+        Err(_) if word.starts_with('\'') && !word.contains(|it: char| it.is_ascii_digit()) => {
+            "word"
+        }
         Err(_) => tokens.is(at, "NULL").then_some("none")?,
     };
     (at < end).then(|| (constant(name), at + 1))
@@ -258,11 +270,12 @@ fn every_arm_of_a_views_column_is_found() {
         ("SELECT x FROM a EXCEPT SELECT y FROM b", "a.x"),
         ("SELECT NULL AS x UNION ALL SELECT y FROM b UNION SELECT 0", "b.y Null Integer"),
         ("SELECT CAST(x AS TEXT) FROM a UNION ALL SELECT y FROM b", "b.y Formula"),
-        ("SELECT 'none' UNION ALL SELECT y FROM b UNION VALUES (1)", "b.y Formula"),
+        ("SELECT 'none' UNION ALL SELECT y FROM b UNION VALUES (1)", "b.y Word Formula"),
         ("SELECT x FROM b UNION ALL SELECT x FROM pair", "a.x b.x b.y"),
         ("WITH w AS (SELECT x FROM pair UNION SELECT y FROM a) SELECT w.* FROM w", "a.x a.y b.y"),
         ("SELECT (SELECT x FROM pair LIMIT 1) FROM a", "a.x b.y"),
         ("SELECT 1 + x FROM a", "Formula"),
+        ("SELECT ifnull(x, 'never') FROM a", "~a.x Word Formula"),
         ("SELECT max(coalesce(x, y)) FILTER (WHERE 1) FROM a GROUP BY y", "~a.x ~a.y Formula"),
         ("SELECT CASE WHEN x THEN CASE y WHEN 1 THEN y END END FROM b", "~b.y Formula"),
     ] {

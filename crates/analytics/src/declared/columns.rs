@@ -70,7 +70,14 @@ impl Declarations {
             match first.get(&id) {
                 Some(retyped) if retyped.is_retyped => lacking.insert(id, *retyped),
                 Some(_) => None,
-                None => lacking.insert(id, column),
+                // Its times are then kept from sorts and groups, as those of a retyped column are.
+                None => lacking.insert(
+                    id,
+                    DeclaredColumn {
+                        is_retyped: column.is_retyped || column.declaration.of.is_time(),
+                        ..column
+                    },
+                ),
             };
         }
         Ok(Self { rules, columns: first, lacking, other_units })

@@ -28,6 +28,8 @@ const MOST_DIGITS: usize = 400;
 const JULIAN_EPOCH_MILLIS: i128 = 210_866_760_000_000;
 /// A count of seconds or of Julian days lands this close to the start of 1970, if it is read in too fine a unit.
 const NEAR_THE_EPOCH: i64 = 60 * DAY;
+/// From 1800 to 2200. A count that is read in too coarse a unit lands outside.
+const LIKELY: std::ops::Range<i64> = -62_091 * DAY..84_006 * DAY;
 /// How JavaScript and Java write their greatest times, which stand for "no end".
 const ENDLESS: [&str; 3] = ["+275760-09-13", "+999999999-12-31", "+1000000000-12-31"];
 /// JavaScript's, in microseconds.
@@ -134,16 +136,32 @@ fn moment(value: ValueRef<'_>, to: Declaration) -> Option<(i64, i64)> {
             return Some(times);
         }
     }
-    let (unit, number) = (to.unit?, number(value)?);
-    let (mut micros, end) = (counted(number, unit)?, i128::from(time::RANGE.end));
-    if to.revision.is_some() && (micros == end || micros == ENDLESS_COUNT) {
-        micros = end - 1;
-    }
-    let at = time::checked(micros).ok()?;
-    let is_likely = |at: i64| at == 0 || at.abs() > NEAR_THE_EPOCH;
-    let is_likely_in =
-        |unit| counted(number, unit).and_then(|it| time::checked(it).ok()).is_some_and(is_likely);
-    (is_likely(at) || !to.doubted_units().any(is_likely_in)).then_some((at, at))
+    of_count(number(value)?, to).map(|at| (at, at))
+}
+
+/// In a column that has had several units, a number may be in any of them, whoever last wrote its row.
+/// It doesn't fit if the unit that it should have gives a strange time, and another gives a likely one.
+fn of_count(number: ValueRef<'_>, to: Declaration) -> Option<i64> {
+    let end = i128::from(time::RANGE.end);
+    let read_in = |unit| match counted(number, unit)? {
+        it if to.revision.is_some() && [end, ENDLESS_COUNT].contains(&it) => {
+            Some(time::RANGE.end - 1)
+        }
+        micros => time::checked(micros).ok(),
+    };
+    let is_near_epoch = |at: i64| at != 0 && at.abs() <= NEAR_THE_EPOCH;
+    let is_likely =
+        |at: &i64| (LIKELY.contains(at) && !is_near_epoch(*at)) || *at >= time::RANGE.end - DAY;
+    let mut likely = to.other_units().filter_map(read_in).filter(is_likely);
+    let Some(at) = read_in(to.unit?) else {
+        // Its own unit is ruled out.
+        return likely.next().filter(|_| likely.next().is_none());
+    };
+    let has_likely_unit = || TimeUnit::ALL.into_iter().filter_map(read_in).any(|it| is_likely(&it));
+    let is_strange = !is_likely(&at)
+        && (likely.next().is_some()
+            || (to.is_in_doubt() && is_near_epoch(at) && has_likely_unit()));
+    (!is_strange).then_some(at)
 }
 
 /// A library's least or greatest time, which its digits or its offset take past the years that there are.
@@ -325,6 +343,11 @@ mod tests {
         let read = |n| shown(to.with_units([TimeUnit::Seconds]), Integer(n));
         assert_eq!(read(1_799_157_780), None);
         assert_eq!(read(1_799_157_780_000).unwrap(), "2027-01-05T14:03:00");
+        let in_seconds = Declaration { unit: Some(TimeUnit::Seconds), ..to };
+        let earlier = |n| shown(in_seconds.with_units([TimeUnit::Milliseconds]), Integer(n));
+        assert_eq!(earlier(1_799_157_780_000).unwrap(), "2027-01-05T14:03:00");
+        assert_eq!(earlier(170_812_800_000), None);
+        assert_eq!(earlier(253_402_214_400).unwrap(), "9999-12-31T00:00:00");
         assert_eq!(read(0).unwrap(), "1970-01-01T00:00:00");
     }
 

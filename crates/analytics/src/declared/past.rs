@@ -7,9 +7,9 @@ use std::sync::Arc;
 use tidewater_lake::{App, Lake};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{ColumnId, Result, TableId, Version};
+use tidewater_schema::sql::Tokens;
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::definition::TableDefinition;
-use tidewater_schema::sql::{Tokens, mentions};
 use tidewater_schema::{TimeUnit, retyped_columns_in, time_units};
 
 /// Some versions whose writers counted a column's times in another unit than the released one.
@@ -17,8 +17,8 @@ use tidewater_schema::{TimeUnit, retyped_columns_in, time_units};
 pub struct OtherUnit {
     pub writers: RangeInclusive<Version>,
     pub unit: TimeUnit,
-    /// Whether the release that ended it wrote no rows. The unit may then have been stated by mistake.
-    pub may_be_corrected: bool,
+    /// The next unit, if its release left the column's rows alone. This one may then have been a mistake.
+    pub corrected_to: Option<TimeUnit>,
 }
 
 /// It has every version up to the staged one, or none if they could change nothing.
@@ -33,6 +33,16 @@ struct Stated {
     unit_of_app: Option<TimeUnit>,
     units_of_columns: BTreeMap<(TableId, ColumnId), TimeUnit>,
     was_released: bool,
+}
+
+impl Stated {
+    fn unit_of(&self, id: (TableId, ColumnId)) -> Option<TimeUnit> {
+        let table = self.version.schema.table(id.0);
+        let column = table.and_then(|it| it.columns.iter().find(|it| it.id == id.1));
+        let declared = column.and_then(|it| super::DeclaredType::of(&it.declared_type));
+        let of_app = self.unit_of_app.filter(|_| declared.is_some_and(|it| it.is_time()));
+        self.units_of_columns.get(&id).copied().or(of_app)
+    }
 }
 
 impl Past {
@@ -77,12 +87,7 @@ impl Past {
     pub fn other_units(&self, id: (TableId, ColumnId), unit: Option<TimeUnit>) -> Vec<OtherUnit> {
         let (mut all, mut first) = (Vec::<OtherUnit>::new(), Version(1));
         for (place, stated) in self.versions.iter().enumerate().filter(|_| unit.is_some()) {
-            let own = stated.units_of_columns.get(&id).copied();
-            let table = stated.version.schema.table(id.0);
-            let column = table.and_then(|it| it.columns.iter().find(|it| it.id == id.1));
-            let declared = column.and_then(|it| super::DeclaredType::of(&it.declared_type));
-            let of_app = stated.unit_of_app.filter(|_| declared.is_some_and(|it| it.is_time()));
-            let Some(then) = own.or(of_app) else { continue };
+            let Some(then) = stated.unit_of(id) else { continue };
             let last = stated.version.version;
             let mut writers = if stated.was_released { first..=last } else { last..=last };
             if stated.was_released {
@@ -96,12 +101,20 @@ impl Past {
             if let Some(before) = all.pop_if(goes_on) {
                 writers = *before.writers.start()..=last;
             }
-            let writes = |it: &Stated| {
-                ["UPDATE", "INSERT"].iter().any(|word| mentions(&it.version.sql, word))
-            };
-            let may_be_corrected = self.versions.get(place + 1).is_some_and(|it| !writes(it));
-            all.push(OtherUnit { writers, unit: then, may_be_corrected });
+            let next = self.versions.get(place + 1).filter(|it| !may_convert(&it.version, id));
+            let corrected_to = next.and_then(|it| it.unit_of(id));
+            all.push(OtherUnit { writers, unit: then, corrected_to });
         }
         all
     }
+}
+
+/// Whether a release has a statement that writes rows and names the column.
+fn may_convert(version: &AppVersion, (table, column): (TableId, ColumnId)) -> bool {
+    let mut columns = version.schema.table(table).into_iter().flat_map(|it| &it.columns);
+    let (tokens, name) = (Tokens::new(&version.sql), columns.find(|it| it.id == column));
+    tokens.statements().into_iter().any(|mut statement| {
+        tokens.is_any(statement.start, &["UPDATE", "INSERT", "REPLACE", "WITH"])
+            && statement.any(|at| name.is_some_and(|it| tokens.names(at, &it.name)))
+    })
 }

@@ -6,7 +6,7 @@ use crate::cells::{Cells, text_of};
 use crate::computed::add_missing;
 use crate::tables::{Written, stored};
 use datafusion::arrow::array::*;
-use datafusion::arrow::compute::kernels::zip::zip;
+use datafusion::arrow::compute::{is_not_null, kernels::zip::zip};
 use datafusion::arrow::datatypes::{DataType, Int32Type, Int64Type};
 use datafusion::common::Result;
 use serde::{Deserialize, Serialize};
@@ -72,14 +72,17 @@ impl Reading {
     fn typed(&self, batch: &RecordBatch, values: &[ValueRef<'_>]) -> Result<ArrayRef> {
         let mut typed = convert(self.declaration, values.iter().copied());
         for other in self.other_units.iter().flat_map(|it| it.iter()) {
-            let then = Declaration { unit: Some(other.unit), ..self.declaration };
-            let then = convert(then.with_units(self.declaration.unit), values.iter().copied());
-            let writers = stored(batch, Envelope::Writer.name())?.as_primitive::<Int32Type>();
-            let is_theirs = |(row, writer): (usize, &i32)| {
-                let is_mistaken = other.may_be_corrected && then.is_null(row);
-                Some(other.writers.contains(&Version(*writer as u32)) && !is_mistaken)
+            let in_unit = |unit| {
+                let then = Declaration { unit: Some(unit), ..self.declaration };
+                convert(then.with_units(self.declaration.unit), values.iter().copied())
             };
-            let theirs: BooleanArray = writers.values().iter().enumerate().map(is_theirs).collect();
+            let mut then = in_unit(other.unit);
+            if let Some(unit) = other.corrected_to {
+                then = zip(&is_not_null(&then)?, &then, &in_unit(unit))?;
+            }
+            let writers = stored(batch, Envelope::Writer.name())?.as_primitive::<Int32Type>();
+            let is_theirs = |writer: &i32| Some(other.writers.contains(&Version(*writer as u32)));
+            let theirs: BooleanArray = writers.values().iter().map(is_theirs).collect();
             typed = zip(&theirs, &then, &typed)?;
         }
         Ok(typed)
@@ -155,7 +158,7 @@ impl Declaration {
                  'milliseconds', or 'seconds'. If a view has a UNION of tables whose times have \
                  several units, query those tables instead"
             }
-            Some(_) if is_count && self.doubted_units().next().is_some() => {
+            Some(_) if is_count && (self.is_in_doubt() || self.other_units().next().is_some()) => {
                 "which seems to be in another unit than it should have. Mend the row"
             }
             _ => "which doesn't fit that type. Mend the row",

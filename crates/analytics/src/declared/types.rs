@@ -44,8 +44,10 @@ pub struct Declaration {
 pub struct Revision {
     /// Whether its text is JSON, which SQLite may also hold in a binary form.
     is_json: bool,
-    /// A bit for each unit that some of its numbers may be in by mistake.
-    doubts: u8,
+    /// A bit for each unit that some version has stated for it.
+    units: u8,
+    /// Whether some of its numbers may be in a unit that nobody has stated.
+    is_in_doubt: bool,
     /// For a numeric with no fixed scale: a real that fits this scale is rounded to it.
     usual_scale: Option<u8>,
 }
@@ -67,13 +69,13 @@ impl Declaration {
 
     /// For a column whose numbers may be in these units too.
     pub fn with_units(self, units: impl IntoIterator<Item = TimeUnit>) -> Self {
-        let doubts = units.into_iter().fold(0, |all, it| all | 1 << it as u8);
-        self.with(Revision { doubts, ..Revision::default() })
+        let units = units.into_iter().fold(0, |all, it| all | 1 << it as u8);
+        self.with(Revision { units, ..Revision::default() })
     }
 
     /// For a column whose numbers may be in any unit.
     pub fn in_doubt(self) -> Self {
-        self.with_units(TimeUnit::ALL)
+        self.with(Revision { is_in_doubt: true, ..Revision::default() })
     }
 
     /// For a column of numerics that may have any other numbers too.
@@ -97,7 +99,8 @@ impl Declaration {
         let own = self.revision.map(Since::into_inner).unwrap_or_default();
         let both = Revision {
             is_json: own.is_json || more.is_json,
-            doubts: own.doubts | more.doubts,
+            units: own.units | more.units,
+            is_in_doubt: own.is_in_doubt || more.is_in_doubt,
             usual_scale: own.usual_scale.max(more.usual_scale),
         };
         Self { revision: Some(super::revised(both)), ..self }
@@ -107,12 +110,15 @@ impl Declaration {
         self.revision.is_some_and(|it| it.is_json)
     }
 
-    /// The units other than its own that a number may be in.
-    pub fn doubted_units(self) -> impl Iterator<Item = TimeUnit> {
-        let doubts = self.revision.map_or(0, |it| it.doubts);
-        let is_doubted =
-            move |it: &TimeUnit| doubts & 1 << *it as u8 != 0 && Some(*it) != self.unit;
-        TimeUnit::ALL.into_iter().filter(is_doubted)
+    pub fn is_in_doubt(self) -> bool {
+        self.revision.is_some_and(|it| it.is_in_doubt)
+    }
+
+    /// The units besides its own that have been stated for it.
+    pub fn other_units(self) -> impl Iterator<Item = TimeUnit> {
+        let units = self.revision.map_or(0, |it| it.units);
+        let is_other = move |it: &TimeUnit| units & 1 << *it as u8 != 0 && Some(*it) != self.unit;
+        TimeUnit::ALL.into_iter().filter(is_other)
     }
 }
 

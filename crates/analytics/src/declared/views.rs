@@ -10,8 +10,8 @@ use tidewater_model::schema::{Schema, Table};
 /// What is known of the type of a view's column.
 pub enum Verdict {
     Typed(DeclaredColumn),
-    /// Some arms are numbers of this type and the others are formulas. So a value of another kind may be
-    /// a misfit, or just what the view is meant to give.
+    /// Some arms are numbers or times of this type, and the others are formulas or words. So a value of
+    /// another kind may be a misfit, or just what the view is meant to give.
     Doubtful(DeclaredColumn),
     /// It goes by its values.
     Untyped,
@@ -36,7 +36,7 @@ pub fn by_arms(known: &Columns, arms: &BTreeSet<Arm>, first: Option<DeclaredColu
                 typed.extend(known.get(&(table, column)).filter(|it| it.declaration.of.is_time()))
             }
             Arm::Formula => has_formula = true,
-            Arm::Null | Arm::Integer => {}
+            Arm::Null | Arm::Integer | Arm::Word => {}
         }
     }
     // Other arms need not give values of the type, so a result shows a column as it is, unless it never has.
@@ -45,16 +45,30 @@ pub fn by_arms(known: &Columns, arms: &BTreeSet<Arm>, first: Option<DeclaredColu
         Verdict::Typed(DeclaredColumn { declaration, is_retyped })
     };
     let times = widest(typed.iter().filter(|it| it.declaration.of.is_time()));
+    let has_word = arms.contains(&Arm::Word);
+    if let Some(times) = times.filter(|_| has_word && first.is_none_or(|it| it.is_retyped)) {
+        return Verdict::Doubtful(times);
+    }
     let has_integer = arms.contains(&Arm::Integer);
     let Some(all) = widest(&typed) else {
         return times.map_or(Verdict::Untyped, |it| beside_others(it, it.declaration.in_doubt()));
     };
     match all.declaration.of {
-        _ if !has_formula && !has_integer => Verdict::Typed(all),
+        // No unit reads the numbers of all the arms.
+        _ if all.declaration.is_in_doubt() && all.declaration.unit.is_none() => {
+            beside_others(all, all.declaration)
+        }
+        Text if !has_formula && !has_integer => Verdict::Typed(all),
+        _ if !has_formula && !has_integer && !has_word => Verdict::Typed(all),
+        // The formula may give a time of day.
+        Date if has_formula && first.is_none() => {
+            beside_others(all, Declaration { of: Timestamp, ..all.declaration }.in_doubt())
+        }
         Date | Timestamp | Timestamptz => beside_others(all, all.declaration.in_doubt()),
         Text | Bytea => Verdict::Untyped,
         Boolean if first.is_some() => Verdict::Typed(all),
         Boolean => Verdict::Doubtful(all),
+        _ if has_word => Verdict::Doubtful(all),
         _ if !has_formula => Verdict::Typed(all),
         Numeric { .. } | FreeNumeric => beside_others(all, all.declaration.with_any_scale()),
         Bigint | Double => Verdict::Doubtful(all),

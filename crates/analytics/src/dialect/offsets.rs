@@ -6,7 +6,9 @@ use super::time;
 use super::types::Type;
 use crate::declared::Rules;
 use crate::subqueries::has_subquery;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, plan_err};
+use datafusion::logical_expr::Expr;
 
 impl Call<'_> {
     /// Turns the quoted times at the places that `take_times` into UTC, unless they stand beside constants alone.
@@ -19,19 +21,16 @@ impl Call<'_> {
             *of == Type::Timestamp
                 && (expr.any_column_refs() || expr.contains_outer() || has_subquery(expr))
         };
-        if self.binder.rules == Rules::Values || !values.iter().any(is_of_rows) {
+        if self.binder.rules == Rules::Values
+            || !values.iter().any(is_of_rows)
+            || values.iter().any(is_local)
+        {
             return Ok(values);
         }
         for (_, value) in values.iter_mut().enumerate().filter(|it| take_times(it.0)) {
-            let Some(text) = value.text().filter(|_| value.of == Type::Unknown) else { continue };
-            if !time::parse::timestamp(text).is_ok_and(|(clock, instant)| clock != instant) {
-                continue;
-            }
+            let Some(text) = with_offset(value) else { continue };
             if self.binder.rules == Rules::First {
-                return plan_err!(
-                    "the offset of '{text}' would be dropped here, since the snapshot is from before \
-                     the update to 0.5.1 was finalized: cast it, as in '{text}'::timestamptz"
-                );
+                return refuse(text, "would be dropped", "timestamptz");
             }
             *value = self.in_utc(value.clone())?;
         }
@@ -45,6 +44,14 @@ impl Call<'_> {
         {
             return self.with_offsets(values, |_| true);
         }
+        if self.binder.rules == Rules::Revised && values.iter().any(is_local) {
+            return Ok(values);
+        }
+        if let Some(text) =
+            values.iter().find_map(with_offset).filter(|_| values.iter().any(is_local))
+        {
+            return refuse(text, "would shift a local time", "timestamp");
+        }
         let heeded = |it: Value| match it.of == Type::Unknown && it.text().is_some() {
             true => self.in_utc(it),
             false => Ok(it),
@@ -55,4 +62,25 @@ impl Call<'_> {
     fn in_utc(&self, quoted: Value) -> Result<Value> {
         self.passed_as(self.passed_as(quoted, Type::Timestamptz)?, Type::Timestamp)
     }
+}
+
+/// Its text, if it is a quoted time that isn't in UTC.
+fn with_offset(value: &Value) -> Option<&str> {
+    let text = value.text().filter(|_| value.of == Type::Unknown)?;
+    time::parse::timestamp(text).is_ok_and(|(clock, instant)| clock != instant).then_some(text)
+}
+
+/// Whether it is a timestamp that `AT TIME ZONE` has taken out of UTC.
+fn is_local(value: &Value) -> bool {
+    let leaves_utc = |part: &Expr| {
+        Ok(matches!(part, Expr::ScalarFunction(it) if it.name() == "timezone(text, timestamptz)"))
+    };
+    value.of == Type::Timestamp && value.expr.exists(leaves_utc).unwrap_or(false)
+}
+
+fn refuse<T>(text: &str, harm: &str, cast: &str) -> Result<T> {
+    plan_err!(
+        "the offset of '{text}' {harm} here, since the snapshot is from before the update to 0.5.1 was \
+         finalized: cast it, as in '{text}'::{cast}"
+    )
 }

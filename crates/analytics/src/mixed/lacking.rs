@@ -26,7 +26,7 @@ pub fn refuse<T>(lacked: DeclaredType) -> Result<T> {
     plan_err!(
         "this would take a column of {kind} as it was written, and so could answer wrongly. It lacks \
          its type here, because it is retyped or a view's and the snapshot is from before the update \
-         to 0.5.1 was finalized, or because a view unites it with a formula. {remedy}"
+         to 0.5.1 was finalized, or because a view unites it with a formula or a word. {remedy}"
     )
 }
 
@@ -42,9 +42,11 @@ impl Operands<'_> {
         }
     }
 
-    /// One moment has many spellings, which sort apart.
+    /// One moment has many spellings, which sort apart. Times among words are labels, and sort as such.
     pub fn note_sorted(self, value: &Expr) {
-        self.note(value, |lacked, has| lacked.declaration.of.is_time() && is_spelled(has));
+        self.note(value, |lacked, has| {
+            lacked.is_retyped && lacked.declaration.of.is_time() && is_spelled(has)
+        });
     }
 
     pub fn note_compared(self, values: &[&Expr]) {

@@ -67,7 +67,7 @@ impl Respelling<'_> {
     fn check_units(&self, follower: &Follower) -> Result<()> {
         let is_misread = |column: &&&Column| {
             let mut others = self.declarations.other_units(self.table.id, column.id).iter();
-            others.any(|it| !it.may_be_corrected && !follower.has_passed(*it.writers.end()))
+            others.any(|it| it.corrected_to.is_none() && !follower.has_passed(*it.writers.end()))
         };
         match self.columns.iter().find(is_misread) {
             Some(Column { name, .. }) if self.declarations.rules == Rules::First => {
@@ -96,7 +96,7 @@ impl Respelling<'_> {
             DeclaredType::Numeric { scale, .. } => DeclaredType::Numeric { precision: 0, scale },
             other => other,
         };
-        Some((of, unit, declared.declaration.doubted_units().next().is_some()))
+        Some((of, unit, declared.declaration.other_units().next().is_some()))
     }
 
     /// The oldest under which a consumer may have left off. `None` if it can have had no rows.

@@ -160,7 +160,7 @@ async fn a_time_is_read_in_the_unit_of_its_writer() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_view_that_unites_a_column_with_a_formula_gives_all_of_its_sound_values() {
     let schema = "CREATE TABLE t(id INTEGER PRIMARY KEY, amount DECIMAL(12,2), at DATETIME, n INT);
-        CREATE VIEW v AS SELECT amount, at, n FROM t UNION ALL SELECT amount / 8, 'never', n + 1 FROM t";
+        CREATE VIEW v AS SELECT amount, at, n FROM t UNION ALL SELECT amount / 8.0, 'never', n + 1 FROM t";
     let mut lab = Lab::migrated(1, schema).await;
     insert(&mut lab, 1, "t", json!([[1, 100.1 - 100.0, "2027-01-05 14:03:00", ""]]));
     insert(&mut lab, 1, "t", json!([[2, 1, null, 1]]));
@@ -169,9 +169,11 @@ async fn a_view_that_unites_a_column_with_a_formula_gives_all_of_its_sound_value
     let amounts = "SELECT amount::text FROM v WHERE amount >= 0.1 ORDER BY 1";
     assert_eq!(sql.rows(amounts).await, json!([["0.1"], ["0.125"], ["1"]]));
     assert_eq!(sql.rows("SELECT * FROM v").await.as_array().unwrap().len(), 4);
-    let late = "SELECT count(*) FROM v WHERE at > '2027-01-05T12:00:00Z'";
-    sql.refuses(late, "BAD_REQUEST", "'never'").await;
-    assert_eq!(sql.rows(&format!("{late} AND fits(at)")).await, json!([[1]]));
+    let late = |at| format!("SELECT count(*) FROM v WHERE {at} > '2027-01-05T12:00:00Z'");
+    sql.refuses(&late("at"), "BAD_REQUEST", "Cast it").await;
+    assert_eq!(sql.rows(&late("try_cast(at AS timestamptz)")).await, json!([[1]]));
+    let labels = "SELECT at FROM v WHERE at <> 'never' GROUP BY at";
+    assert_eq!(sql.rows(labels).await, json!([["2027-01-05 14:03:00"]]));
     sql.refuses("SELECT count(*) FROM v WHERE n > 8", "BAD_REQUEST", "as_integer").await;
 }
 
