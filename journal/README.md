@@ -75,6 +75,7 @@ bug, named after its symptom.
 - [Upgrading a database that doesn't fit in memory](large-upgrades.md)
 - [Older clients keep their collations, conflict targets and cascades](old-clients.md)
 - [Data that moves while older clients write](moves-and-older-clients.md)
+- [Judging a conversion by trying it](trying-conversions.md)
 - [A dropped foreign key with no action](dropped-keys.md)
 - [Comparing a column whose values were never converted](retyped-columns.md)
 - [SQLite's hooks in Rust](hooks-in-rust.md)
@@ -149,6 +150,7 @@ bug, named after its symptom.
 
 ## Analysts
 
+- [Converting a column once](revised-types.md)
 - [Scanning live rows across databases](scans.md)
 - [Scans with many workspaces and many analysts](scans-at-scale.md)
 - [Reading only what was asked for](reading-less.md)
