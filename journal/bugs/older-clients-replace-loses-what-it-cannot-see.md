@@ -9,8 +9,9 @@
   A trigger that only inherits the `REPLACE` deletes no row by a newer key, and keeps the columns that it doesn't list.
 - **Tried and dropped:** These went no further than a design. Emptying a derived column when its inputs change needs proof that the insert's trigger will fill it, which is the guess that had failed.
   Only skipping the cascade doubles the rows that an insert's trigger adds to a child. Firing the delete's triggers when the key changes can remove the new row, if they go by another key.
-- **Wrong guesses:** A tester of this fix, also a model, broke three. Letting a trigger keep its own `OR IGNORE` spared a lookup's entry, but left a table's copy stale, so it inherits the `REPLACE` again.
-  Children that an insert's trigger makes were doubled where no update's trigger could take over, so those are still deleted first. And a `BEFORE` trigger can convert too.
+- **Wrong guesses:** A tester of this fix, also a model, broke several. Letting a trigger keep its own `OR IGNORE` spared a lookup's entry, but left a table's copy stale, so it inherits the `REPLACE` again.
+  Children that an insert's trigger makes were doubled where no update's trigger could take over, so those are still deleted first. A `BEFORE` trigger can convert too.
+  The tester also had a `RAISE(IGNORE)` in an update's trigger skip the insert's, and a trigger that seeds a row reset it.
 - **Cost:** Such a `REPLACE` seeks its row once more. Every insert of that client into such a table is compiled as for a table with a trigger.
 - **Still open:** If a `REPLACE` gives a row another id, a copy that lacks the unique key keeps the old row too, as in SQLite. With `recursive_triggers` on, every trigger sees a delete and an insert.
   In a table with no `INTEGER PRIMARY KEY`, triggers that go by the rowid also see an insert, which leaves a stale entry in a newer search index.

@@ -27,5 +27,5 @@ _Bool twHasDeclaredTrigger(sqlite3*, const Trigger*);
 u8 twStepPolicy(Parse*, u8, u8);
 void twStartReplacing(Parse*, Table*, Trigger*, _Bool, int, int, int, _Bool, u8, const Upsert*, int);
 _Bool twSpareChildren(Parse*, Table*, const FKey*, Trigger*, int);
-int twFinishReplacing(Parse*, Table*, Trigger*, int, int);
+int twFinishReplacing(Parse*, Table*, Trigger*, int);
 _Bool twFireUnseen(Parse*, Trigger*, Table*, int, u8, int);

@@ -219,7 +219,6 @@ extern "C" fn finish_replacing(
     table: Table,
     triggers: Option<Trigger>,
     rows: i32,
-    next_row: i32,
 ) -> i32 {
     let Some(it) = Replacement::of(parse, table) else { return rows };
     let (v, done) = (parse.vdbe(), parse.new_label());
@@ -229,7 +228,8 @@ extern "C" fn finish_replacing(
     for column in primary_key(table).chain([XN_ROWID]) {
         v.add(OP_Copy, [it.new.register(column), it.old.register(column)]);
     }
-    let mut state = UNCONVERTED;
+    // A `RAISE(IGNORE)` ends the update's triggers, and not the insert's.
+    let (mut state, updated) = (UNCONVERTED, parse.new_label());
     for trigger in successors(triggers, |it| it.next()) {
         let flag = match OnReplace::of(trigger.name()) {
             Some(OnReplace::Derives) => it.has_replaced,
@@ -237,10 +237,11 @@ extern "C" fn finish_replacing(
             _ => continue,
         };
         let rows = row_for(parse, trigger, table, it.old.rowid, true, &mut state);
-        let fire = || parse.code_trigger(trigger, table, rows, OE_Default, next_row);
+        let fire = || parse.code_trigger(trigger, table, rows, OE_Default, updated);
         let converted = Replacement::at(parse, table, rows - 2);
         v.jump_over(OP_IfNot, [flag], || converted.if_listed_column_changed(trigger, fire));
     }
+    v.place_label(updated);
     read_into(it.new);
     v.place_label(done);
     it.old.rowid

@@ -3,8 +3,8 @@
 Version 2 drops `statuses`, makes it again with one more column, and inserts the same ids and names. The table has a
 `created_at` with a default. No client writes under version 2, so each job would get back the very parent that it had.
 Yet the database is listed as failed ("would belong to other rows ... delete or change those first"). Version 2 gets
-VERSION_RETIRED, and version 3 and every later one get CONFLICT. `--label` shows the same with no `created_at`, where
-the release only rewords one name.
+VERSION_RETIRED, and version 3 and every later one get CONFLICT. With `--label` the release rewords a name
+instead. That can't be told from another row, so the database must then be listed as failed.
 
 Promise: ST4 (one that took it "gets back the columns and tables that it dropped"), and E2 (a true cause).
 
@@ -41,7 +41,9 @@ with cluster() as c:
     )
     assert shop.upgrades("acme")
     shop.withdraw()
-    shop.upgrades("acme")
+    has_upgraded = shop.upgrades("acme")
+    if LABEL and not IS_CONTROL:
+        finish(not has_upgraded, f"the failed databases are {shop.failed()}")
     try:
         rows = c.rows("acme/schema/3", "SELECT name FROM jobs JOIN statuses s ON s.id = status")
     except Failure as failure:

@@ -47,7 +47,10 @@ with cluster() as c, tempfile.TemporaryDirectory() as scratch:
     assert made.returncode == 0, made.stderr
 
     wanted, got = (
-        [c.rows(f"{db}/schema/1", f"SELECT * FROM {it}") for it in ("people", "jobs", "log", "drafts")]
+        [
+            c.rows(f"{db}/schema/1", f"SELECT * FROM {it}")
+            for it in ("people", "jobs", "log", "drafts")
+        ]
         for db in ("acme", "copy")
     )
     finish(got == wanted, f"version 1 reads {got} in the import, and {wanted} in its source")

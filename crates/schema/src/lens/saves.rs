@@ -6,6 +6,7 @@
 use crate::effects::Write;
 use crate::keys::{ForeignKey, OnDelete};
 use crate::names::{HIDDEN, Names};
+use crate::sql::insert::Insert;
 use crate::sql::trigger::TriggerText;
 use crate::sql::{Edits, Tokens, commas, literal, quote};
 use crate::storage::{Storage, StoredTable, TreeKey};
@@ -88,8 +89,8 @@ struct Judged {
     may_save: bool,
     /// Whether it sets hidden columns of its own table, and either nothing else or from its other columns.
     derives: bool,
-    /// Whether it reads more of the new row than its key.
-    reads_values: bool,
+    /// Whether it only does what a new row needs once: it reads no more than the key, or only seeds rows.
+    is_for_new_rows: bool,
 }
 
 impl Judged {
@@ -102,7 +103,7 @@ impl Judged {
         match self.fired_by {
             Write::Update if self.derives => Some(OnReplace::Derives),
             Write::Update => self.may_save.then_some(OnReplace::TakesSaves),
-            _ if self.may_save && (!self.reads_values || all.iter().any(takes_over)) => {
+            _ if self.may_save && (self.is_for_new_rows || all.iter().any(takes_over)) => {
                 Some(OnReplace::SkipsSaves)
             }
             _ => self.is_unseen.then_some(OnReplace::IsUnseen),
@@ -172,7 +173,7 @@ impl Table<'_> {
             fired_by: trigger.fired_by,
             may_save: is_own || is_unseen && !needs_rowid,
             derives: is_own || computes,
-            reads_values: of_row().any(|at| self.is_value(tokens, at)),
+            is_for_new_rows: !of_row().any(|at| self.is_value(tokens, at)) || only_seeds(trigger),
             is_unseen,
             targets,
             filled,
@@ -246,4 +247,15 @@ impl Table<'_> {
 
 fn is_row(tokens: &Tokens, at: usize) -> bool {
     tokens.names(at, "new") || tokens.names(at, "old")
+}
+
+/// Whether each of its statements is an `INSERT … VALUES` that expects no conflict.
+fn only_seeds(TriggerText { tokens, steps, .. }: &TriggerText) -> bool {
+    steps.iter().all(|step| {
+        Insert::at(tokens, step.span.start).is_some_and(|it| {
+            it.on_conflict.is_none()
+                && tokens.is(it.source.start, "VALUES")
+                && it.source.end == step.span.end
+        })
+    })
 }

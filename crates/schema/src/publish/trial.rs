@@ -204,7 +204,10 @@ impl<'a> Trial<'a> {
         };
         let writes = Vec::from_iter(all.iter().map(writes));
         all.iter_mut().try_for_each(|it| it.database.speak(at)).and(empty.speak(at))?;
-        let (original, delete) = ([self.from()], format!("DELETE FROM {}", quote(&table.name)));
+        // A value may come back in another of the columns that it was made from.
+        let original = self.table.columns.iter().map(|it| (self.table.id, it.id));
+        let original = Vec::from_iter(original.filter(|it| !has(&at.schema, *it)));
+        let delete = format!("DELETE FROM {}", quote(&table.name));
         // A row that holds only a part of the original's means nothing without the other parts.
         let is_part = table.id != self.table.id
             && (!with_table

@@ -42,7 +42,9 @@ impl LockTest {
             let columns = table.columns.iter().filter(|it| {
                 it.generated.is_none()
                     && allowed_classes(&it.declared_type).len() < StorageClass::ALL.len()
-                    && (effects.sets(table.id, it.id) || effects.inserts_into(table.id))
+                    && (effects.sets(table.id, it.id)
+                        || effects.inserts_into(table.id)
+                        || it.added_in == version.version)
             });
             let columns = Vec::from_iter(columns);
             let select = |(storage, names): Shape| {

@@ -35,6 +35,8 @@ fn an_upgrade_fails_if_it_stores_what_the_lock_forbids() {
         ("UPDATE t SET n = n / 2.0 WHERE id = 2", false),
         ("UPDATE t SET n = '8' WHERE id = 2", true),
         ("CREATE TABLE u(n INT); INSERT INTO u SELECT n FROM t", false),
+        ("ALTER TABLE t ADD made INT DEFAULT CURRENT_TIMESTAMP", false),
+        ("ALTER TABLE t ADD made TEXT DEFAULT CURRENT_TIMESTAMP", true),
         (&rebuild("id"), true),
         (&rebuild("price"), false),
     ] {

@@ -183,3 +183,21 @@ fn a_trigger_that_converts_before_an_update_converts_it_too() {
     fleet.sql(1, "REPLACE INTO quotes(id, price) VALUES (1, 4), (1, 7)");
     assert_eq!(fleet.sql(2, "SELECT price, cents FROM quotes"), "7|700");
 }
+
+#[test]
+fn a_newer_trigger_neither_seeds_a_saved_row_again_nor_stops_the_clients_own() {
+    let own =
+        "CREATE TRIGGER own AFTER INSERT ON quotes BEGIN INSERT INTO log VALUES (new.title); END";
+    let release = "CREATE TABLE wallets(of INTEGER PRIMARY KEY, label, balance); CREATE TABLE prices(price);
+        CREATE TRIGGER a AFTER INSERT ON quotes BEGIN INSERT INTO wallets VALUES (new.id, new.title, 0); END;
+        CREATE TRIGGER b AFTER UPDATE ON quotes BEGIN
+        SELECT RAISE(IGNORE) WHERE new.price IS old.price; INSERT INTO prices VALUES (new.price); END;";
+    let mut fleet = published(&[&format!("{QUOTES} {AUDIT} {own}"), release]).unwrap();
+    fleet.sql(1, "INSERT INTO quotes(id, title) VALUES (1, 'Pump')");
+    fleet.sql(2, "UPDATE wallets SET balance = 50");
+    assert_eq!(
+        fleet.sql(1, "REPLACE INTO quotes(id, title) VALUES (1, 'Tap') RETURNING title"),
+        "'Tap'"
+    );
+    assert_eq!(fleet.sql(2, "SELECT what, balance FROM log, wallets"), "'Pump'|50 'Tap'|50");
+}
