@@ -1,8 +1,9 @@
 """Random releases copy, convert, split and merge data, while the clients of every live version write.
 
 After the last retirement, each acknowledged write must be in the database and in the lake, unless a
-release abandoned it. A release that has triggers for every write may be refused only because they go in
-one direction. It is then published with `--abandon-writes`, and must still pass every write on.
+release abandoned it. A release that has triggers both ways for every write must never be refused. One
+whose triggers go only from old to new is published with `--abandon-writes`, and must still pass every
+write on.
 
 `--seeds FIRST COUNT` picks other seeds. Each of two planted bugs must then make the check fail.
 """
@@ -77,6 +78,8 @@ class Move:
     # The kinds of row that it moves, and the one field if it isn't all of them.
     kinds: list[int]
     only: str | None = None
+    # Triggers that do the same in both directions, if it has such.
+    both_ways: list[tuple[str, str]] = field(default_factory=list)
 
 
 @dataclass
@@ -122,6 +125,14 @@ class Story:
             f"UPDATE OF {', '.join(was.columns)} ON {name}",
         ]
         fill = f"UPDATE {name} SET {now.assign(was.decode())}"
+        both_ways = []
+        for one, other in (was, now), (now, was):
+            passing = f"UPDATE {name} SET {other.assign(one.decode('new.'))} WHERE id = new.id"
+            differs = f"({one.decode('new.')}) IS NOT ({other.decode('new.')})"
+            both_ways += [
+                (f"INSERT ON {name} WHEN new.{one.columns[0]} NOTNULL", passing),
+                (f"UPDATE OF {', '.join(one.columns)} ON {name} WHEN {differs}", passing),
+            ]
         return Move(
             f"{copy} {fill};",
             f"{fill} WHERE {now.columns[0]} IS NULL;",
@@ -131,6 +142,7 @@ class Story:
             self.tables | dict.fromkeys(kinds, new),
             kinds,
             FIELDS[at],
+            both_ways,
         )
 
     def move_table(self, old: Table, kinds: list[int]) -> Move:
@@ -197,6 +209,11 @@ class Story:
         style = self.r.choice(["with triggers"] * 3 + ["lacking a trigger", "at once", "at once"])
         if style == "lacking a trigger" and not move.again:
             style = "at once"
+        # Publishing tries such triggers, and would find a planted bug before the check of the rows could.
+        goes_back = move.both_ways and self.names % 2 and "TIDEWATER_PLANT" not in os.environ
+        if style == "with triggers" and goes_back:
+            style, move.triggers = "both ways", move.both_ways
+            self.counts[style] += 1
         last = move.copy + move.drop
         if style != "at once":
             if style == "lacking a trigger":
@@ -218,11 +235,15 @@ class Story:
             if style == "with triggers" and "pass those writes back" in failure.message:
                 self.publish(last, move.tables, "abandoning")
                 return
-            if style == "with triggers" or "--abandon-writes" not in failure.message:
+            if style != "at once" or "--abandon-writes" not in failure.message:
                 raise
             self.publish(last, move.tables, self.r.choice(["abandoning", "abandoning", "retiring"]))
             for client in self.live[:-1]:
                 client.abandoned |= {(kind, move.only) for kind in move.kinds}
+        if style == "both ways":
+            # While writes are passed back, no migration may merge rows into that table.
+            self.write()
+            self.publish("", self.tables, "retiring")
 
     def retire_after_a_gap(self, move: Move, drop: str) -> None:
         """Takes the first way that isn't refused. Only the last brings the missed writes along."""
@@ -307,6 +328,7 @@ kinds = [
     "split",
     "merge",
     "abandoning",
+    "both ways",
     "copied again",
     "1 columns to 1",
     "1 columns to 2",
