@@ -42,10 +42,11 @@ FORMS: dict[str, Callable[[Any, Any], bool]] = {
 }
 
 with cluster("--lakes", 1) as c:
-    c.publish("field", 1, SCHEMA)
+    c.publish("field", 1, SCHEMA + "CREATE TABLE odd(id INTEGER PRIMARY KEY, cost TEXT);")
     c.create("acme", "field")
     c.rows("acme", ROWS)
-    c.publish("field", 2, RETYPE)
+    c.rows("acme", "INSERT INTO odd VALUES (1, '007'), (2, 'n/a')")
+    c.publish("field", 2, RETYPE + "ALTER TABLE odd ALTER COLUMN cost TO cost INT;")
     settle(c, "field")
     wrong = []
     with psycopg.connect(postgres_url(c, "field"), autocommit=True) as db:
@@ -65,6 +66,16 @@ with cluster("--lakes", 1) as c:
                     ]
                     if [bool(row[place]) for row in rows] != expected:
                         wrong.append(f"{form} for {operand} with {text}: expected {expected}")
+        # An old value that doesn't convert is a misfit in each form.
+        for form in FORMS:
+            for operand in "cost", "(SELECT max(cost) FROM odd u WHERE u.id = odd.id)":
+                sql = f"SELECT {form.replace('X', operand)} FROM odd"
+                try:
+                    db.execute(sql, {"p": "007", "list": "{007}"})
+                    wrong.append(f"{sql} was answered")
+                except psycopg.Error as error:
+                    if "id = 2 in the database acme holds 'n/a'" not in str(error):
+                        wrong.append(f"{sql}: {error}")
         for sql, ids in {
             "SELECT id FROM t WHERE %s IN (m, json_extract(d, '$.v'))": [1, 2],
             "SELECT id FROM t WHERE %s IN (SELECT m FROM t u WHERE u.id = t.id)": [1, 2],

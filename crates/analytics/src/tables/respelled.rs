@@ -51,8 +51,8 @@ impl Respelling<'_> {
                 };
                 if let Some(column) = self.columns.iter().find(differs) {
                     return Err(Code::PastRetention.error(format!(
-                        "a release or an update of Tidewater has changed the type or the unit of the \
-                         column {} of {} since this bound, and no change says so: read the whole table \
+                        "a release has changed the type or the unit of the column {} of {} since this bound, or \
+                         an update of Tidewater has, and no change says so: read the whole table \
                          again, and follow its changes from the snapshot of that reply, as a constant \
                          or a parameter",
                         column.name, self.table.name

@@ -421,9 +421,14 @@ async fn an_inner_sort_reads_a_column_before_an_alias() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_retyped_column_keeps_its_type_beside_a_number_or_a_word() {
+    for version in [4, 5] {
+        put_a_retyped_column_beside_others(ClusterVersion(version)).await;
+    }
+}
+
+async fn put_a_retyped_column_beside_others(version: ClusterVersion) {
     let schema = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, cost TEXT)";
-    // Under later rules the column is converted before any of this.
-    let mut lab = Lab::migrated_under(ClusterVersion(4), 1, schema).await;
+    let mut lab = Lab::migrated_under(version, 1, schema).await;
     lab.insert(1, "jobs", &[vec![1i64.into(), "007".into()]]);
     lab.migrate("ALTER TABLE jobs ALTER COLUMN cost TO cost INTEGER");
     lab.insert(1, "jobs", &[vec![2i64.into(), 7i64.into()]]);
@@ -444,6 +449,14 @@ async fn a_retyped_column_keeps_its_type_beside_a_number_or_a_word() {
         "SELECT cost FROM jobs UNION ALL SELECT _db FROM jobs",
         "SELECT CASE WHEN id < 9 THEN cost ELSE _db END AS cost FROM jobs",
     ] {
+        // From version 5 on, the column is converted before it meets the others.
+        if version >= ClusterVersion(5) {
+            let query =
+                format!("SELECT count(*), count(DISTINCT cost) FROM ({costs}) WHERE cost = 7");
+            assert_eq!(sql.rows(&query).await, json!([[2, 1]]), "{query}");
+            assert!(sql.rows(costs).await.as_array().unwrap().contains(&json!([7])), "{costs}");
+            continue;
+        }
         for query in ["count(*) FROM costs WHERE cost = 7", "count(DISTINCT cost) FROM costs"] {
             let query = format!("WITH costs AS ({costs}) SELECT {query}");
             sql.refuses(&query, "BAD_REQUEST", "CAST it there").await;

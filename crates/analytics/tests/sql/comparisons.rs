@@ -128,9 +128,16 @@ async fn membership_treats_null_and_zero_as_sqlite_does() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p6_a_retyped_column_is_compared_as_declared_and_shown_as_written() {
+    for version in [4, 5] {
+        compare_a_retyped_column_under(ClusterVersion(version)).await;
+    }
+}
+
+/// From version 5 on, `min` and `max` give the declared type.
+async fn compare_a_retyped_column_under(version: ClusterVersion) {
+    let converts = version >= ClusterVersion(5);
     let schema = "CREATE TABLE t(id INTEGER PRIMARY KEY, cost TEXT)";
-    // Under later rules, `min` and `max` give the declared type.
-    let mut lab = Lab::migrated_under(ClusterVersion(4), 2, schema).await;
+    let mut lab = Lab::migrated_under(version, 2, schema).await;
     // Enough rows for a query to spread.
     for db in 0..30 {
         let row = |id: i64| vec![id.into(), ["007", "90", "1e3", "7"][id as usize % 4].into()];
@@ -145,11 +152,12 @@ async fn p6_a_retyped_column_is_compared_as_declared_and_shown_as_written() {
     let [sql, _worker] = [0, 1].map(|node| lab.analyst(node, 2, PLENTY, true));
     let (totals, n) = ("SELECT count(*), min(cost), max(cost) FROM t WHERE cost > '8'", 60_000);
     let groups = "SELECT cost, typeof(cost), count(*) FROM t GROUP BY cost ORDER BY cost DESC";
+    let shown = |written: &str, n: i64| if converts { json!(n) } else { json!(written) };
     for _ in 0..2 {
         for (query, at, expected) in [
             (totals, &before, json!([[n, "90", "90"]])),
-            (totals, &only_text, json!([[2 * n, "90", "1e3"]])),
-            (totals, &mixed, json!([[2 * n + 1, 90, "1e3"]])),
+            (totals, &only_text, json!([[2 * n, shown("90", 90), shown("1e3", 1000)]])),
+            (totals, &mixed, json!([[2 * n + 1, 90, shown("1e3", 1000)]])),
             (
                 groups,
                 &only_text,
@@ -166,8 +174,12 @@ async fn p6_a_retyped_column_is_compared_as_declared_and_shown_as_written() {
     }
     let plan = sql.rows(&format!("EXPLAIN {totals}")).await.to_string();
     assert!(plan.contains("numeric_affinity"), "{plan}");
-    for misuse in ["max(cost) OVER ()", "greatest(cost, cost)"] {
-        sql.refuses(&format!("SELECT {misuse} FROM t"), "BAD_REQUEST", "retyped").await;
+    for (formula, expected) in [("max(cost) OVER ()", 1000), ("greatest(cost, cost)", 7)] {
+        let query = format!("SELECT min(x) FROM (SELECT {formula} AS x FROM t)");
+        match converts {
+            true => assert_eq!(sql.rows(&query).await, json!([[expected]])),
+            false => sql.refuses(&query, "BAD_REQUEST", "retyped").await,
+        }
     }
     let sum = sql.rows_at("SELECT sum(cost) FROM t", only_text).await;
     assert_eq!(sum, json!([[n * (7 + 90 + 1000 + 7)]]));

@@ -66,6 +66,8 @@ impl Workload {
     }
 }
 
+const CLASSES: [&str; 4] = ["_integer", "_real", "_text", "_blob"];
+
 fn iceberg_look(at: Moment) -> Call {
     Call::Look(Look { db: None, at, version: None, via: Via::Iceberg })
 }
@@ -73,15 +75,29 @@ fn iceberg_look(at: Moment) -> Call {
 /// As [`crate::app::look`] does, in a fixed order. A value that came as a column for each storage
 /// class becomes one column again.
 pub fn join(snapshot: u64, mut entries: Rows, tips: Rows) -> Table {
-    // A column goes by another name while one of its values doesn't fit it.
-    let own = |column: &str| column.strip_suffix("_fitting").unwrap_or(column).to_string();
+    // A column goes by another name just while one of its values doesn't fit it. Otherwise it is left
+    // with a name that the checker doesn't know.
+    let has_misfit = |shown: &str, name: &str| {
+        let is_beside = |it: &str| it.strip_prefix(name).is_some_and(|it| CLASSES.contains(&it));
+        entries.rows.iter().any(|row| {
+            row.get(shown).is_none_or(Value::is_null)
+                && row.iter().any(|(it, value)| is_beside(it) && !value.is_null())
+        })
+    };
+    let own_name = |shown: &String| match shown.strip_suffix("_fitting") {
+        Some(name) if has_misfit(shown, name) => name.into(),
+        None if has_misfit(shown, shown) => format!("{shown}_hiding_a_misfit"),
+        _ => shown.clone(),
+    };
+    let own_names =
+        BTreeMap::from_iter(entries.columns.iter().map(|it| (it.clone(), own_name(it))));
+    let own = |column: &str| own_names.get(column).map_or(column, String::as_str).to_string();
     entries.columns.iter_mut().for_each(|column| *column = own(column));
     for row in &mut entries.rows {
         *row = std::mem::take(row).into_iter().map(|(name, value)| (own(&name), value)).collect();
     }
     let whole = |column: &str| {
-        let classes = ["_integer", "_real", "_text", "_blob"];
-        classes.iter().find_map(|class| column.strip_suffix(class)).unwrap_or(column).to_string()
+        CLASSES.iter().find_map(|class| column.strip_suffix(class)).unwrap_or(column).to_string()
     };
     let tip_columns = [("tip_n", "n"), ("tip_tag", "tag")];
     for tip in tips.rows {
