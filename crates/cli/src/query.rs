@@ -131,7 +131,7 @@ impl Shell for Session<'_> {
         // A numeric may have more digits than a parsed number keeps, so both forms go by the reply's text.
         let columns = list(&reply["columns"]).iter().filter_map(Value::as_str);
         match self.remote.json {
-            true => print(&text)?,
+            true => print(json::spell_infinities(&text)?.get())?,
             false => print(&table::exact_rows(columns, &text)?)?,
         }
         let read = self.moment_read(reply["snapshot"].as_u64());

@@ -115,7 +115,7 @@ fn a_write_off_fences_at_once_and_recovers_nothing_while_a_lease_may_run() {
     };
     eventually("it says that it must wait", begin);
     let first = wait_seconds(&client);
-    assert!((3500..3700).contains(&first), "{first}");
+    assert!((3900..4100).contains(&first), "{first}");
     sleep(Duration::from_secs(2));
     eventually("it says so again", begin);
     assert!(wait_seconds(&client) < first, "a repeat began the wait again");
