@@ -16,3 +16,9 @@
 - **Still open:** If a `REPLACE` gives a row another id, a copy that lacks the unique key keeps the old row too, as in SQLite. With `recursive_triggers` on, every trigger sees a delete and an insert.
   In a table with no `INTEGER PRIMARY KEY`, triggers that go by the rowid also see an insert, which leaves a stale entry in a newer search index.
 - **Tests:** `versions/saves.rs` and `versions/laws`, `loss_replace_by_a_unique_key_never_reaches_a_converted_column`, and the three cases `loss_older_clients_replace_*`.
+
+## A fault in the fix
+
+The sanitized build stopped at one of SQLite's assertions: `OP_NotExists` got a key that was no integer. The fix
+sought the replaced row by its rowid whenever the insert keeps hidden columns, and did so in a `WITHOUT ROWID` table
+too. The ordinary build's tests had passed. `seek_replaced` now asks whether the table has rowids.

@@ -84,8 +84,8 @@ extern "C" fn check_former_keys(
 }
 
 /// Comes before a key is tested, and returns what to do about a conflict. A statement changes no row
-/// that its own version's keys don't single out, nor does a trigger that inherits its `REPLACE`. An insert jumps to `passed` for a newer key, since
-/// its own keys may yet take the row that is in the way.
+/// that its own version's keys don't single out, nor does a trigger that inherits its `REPLACE`. An insert
+/// jumps to `passed` for a newer key, since its own keys may yet take the row that is in the way.
 #[unsafe(export_name = "twStartKeyCheck")]
 extern "C" fn start_key_check(
     parse: Parse,

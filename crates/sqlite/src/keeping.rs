@@ -124,7 +124,8 @@ impl NewRow {
         let ([cursor, first_index_cursor], v) = (cursors, self.parse.vdbe());
         self.code_generated();
         self.apply_affinities();
-        if gives_rowid && replaces(on_error, self.table.on_rowid_conflict()) {
+        let has_rowid = !self.table.flags().has(TF_WithoutRowid);
+        if has_rowid && gives_rowid && replaces(on_error, self.table.on_rowid_conflict()) {
             v.jump_over(OP_NotExists, [cursor, 0, self.rowid], || v.goto(found));
         }
         self.seek_by_indexes(cursor, first_index_cursor, on_error, found);
