@@ -14,8 +14,9 @@ use tokio::sync::watch;
 const A: NodeId = NodeId(1);
 const B: NodeId = NodeId(2);
 const PATIENT: Duration = Duration::from_secs(60);
-/// What each connection carries in each direction before the link stalls it.
-const ALLOWANCE: usize = 4 << 20;
+/// What each connection carries in each direction before the link stalls it. It is well above what a socket
+/// buffers, since Raft's connection takes clients' calls for as long as its socket does.
+const ALLOWANCE: usize = 16 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Link {
@@ -104,8 +105,8 @@ async fn raft_passes_a_large_request_and_a_large_reply() {
 
 #[tokio::test]
 async fn raft_passes_a_pile_of_middling_ones() {
-    assert_eq!(outcomes(200, 50_000, 1, Link::Freed).await, [Ok(()); 200]);
-    assert_eq!(outcomes(200, 1, 50_000, Link::Freed).await, [Ok(()); 200]);
+    assert_eq!(outcomes(800, 50_000, 1, Link::Freed).await, [Ok(()); 800]);
+    assert_eq!(outcomes(800, 1, 50_000, Link::Freed).await, [Ok(()); 800]);
 }
 
 #[tokio::test]
