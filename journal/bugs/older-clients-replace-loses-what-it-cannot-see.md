@@ -21,4 +21,5 @@
 
 The sanitized build stopped at one of SQLite's assertions: `OP_NotExists` got a key that was no integer. The fix
 sought the replaced row by its rowid whenever the insert keeps hidden columns, and did so in a `WITHOUT ROWID` table
-too. The ordinary build's tests had passed. `seek_replaced` now asks whether the table has rowids.
+too. The ordinary build's tests had passed. `seek_replaced` now asks whether the table has rowids. Without that,
+`saves::a_converted_column_follows_whichever_key_finds_the_row` fails in the sanitized build.

@@ -98,8 +98,8 @@ struct State {
     owes_sign_of_life: bool,
     refuses_calls: bool,
     has_said_goodbye: bool,
-    /// `None` once it is closed.
     ticks: u64,
+    /// `None` once it is closed.
     lease: Option<Lease>,
     /// Some of the waiters may be for a group's leader, which commits only under a lease.
     renews_lease: bool,
