@@ -109,6 +109,7 @@ impl Core {
                 upgrade_memory: upgrade_memory.clone(),
                 random: StdRng::from_rng(&mut seeds),
                 ingesters: Vec::new(),
+                ingesters_as_of: Default::default(),
                 marks: BTreeMap::new(),
                 recent_marks: BTreeMap::new(),
                 leases: Default::default(),

@@ -17,7 +17,7 @@ use tidewater_engine::Engine;
 use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::lease::Leases;
 use tidewater_model::shipping::Shipment;
-use tidewater_model::{GroupId, NodeId, Timestamp};
+use tidewater_model::{GroupId, NodeId, SnapshotId, Timestamp};
 use tidewater_replication::{Disk, LogId, Now, Raft, Writing};
 
 /// How often throttled work goes on.
@@ -94,6 +94,8 @@ pub(crate) struct Env {
     pub cache_share: CacheShare,
     /// Each shard's ingester, as the lake last told it.
     pub ingesters: Vec<NodeId>,
+    /// The snapshot that those are from, and when a receipt last named it.
+    pub ingesters_as_of: (SnapshotId, Duration),
     /// The marks that groups had left with others, each with the time at which it arrived here.
     pub marks: BTreeMap<GroupId, (Duration, Timestamp)>,
     /// Those that they left in others' memory, whether or not the lake was late.

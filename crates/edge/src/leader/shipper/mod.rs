@@ -21,7 +21,7 @@ use crate::replica::Replica;
 use backlog::Backlog;
 use cursor::{Cursor, Load, Mark, Span};
 use rand::seq::IndexedRandom;
-use routes::{Dealt, Route, Watermarks, ingester_of};
+use routes::{Dealt, Route, Watermarks, ingester_of, learn_ingesters};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, sync::Arc, time::Duration};
 use tidewater_engine::Commit;
@@ -445,9 +445,7 @@ impl Shipper {
         self.has_unlogged |= taken > self.versions_taken;
         self.versions_taken = self.versions_taken.max(taken);
         let shards = receipt.ingesters.len() as u32;
-        if shards > 0 {
-            env.ingesters = receipt.ingesters;
-        }
+        learn_ingesters(env, receipt.ingesters, receipt.heard.snapshot);
         match flight.news {
             Some(GroupNews::Register) if shards > 0 => {
                 log.advance_clock(receipt.complete_to);

@@ -8,8 +8,12 @@ use crate::env::Env;
 use crate::replica::Replica;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
+use std::time::Duration;
 use tidewater_model::record::Record;
-use tidewater_model::{DbId, GroupId, Lsn, NodeId};
+use tidewater_model::{DbId, GroupId, Lsn, NodeId, SnapshotId};
+
+/// An older snapshot's ingesters count again after this long, since the lake may have been put back.
+const STALE_FOR: Duration = Duration::from_secs(5);
 
 pub type Watermarks = FxHashMap<DbId, Lsn>;
 
@@ -46,6 +50,14 @@ impl Route {
         let mut dealt = BTreeMap::<_, Vec<_>>::new();
         records.into_iter().for_each(|it| dealt.entry(self.node_for(it.db)).or_default().push(it));
         dealt
+    }
+}
+
+/// A slow node's receipts may be from before it lost its shards. Each change of route ships a queue again.
+pub fn learn_ingesters(env: &mut Env, ingesters: Vec<NodeId>, as_of: SnapshotId) {
+    let (known, named_at) = env.ingesters_as_of;
+    if !ingesters.is_empty() && (as_of >= known || env.since(named_at) >= STALE_FOR) {
+        (env.ingesters, env.ingesters_as_of) = (ingesters, (as_of, env.now.steady));
     }
 }
 
