@@ -39,6 +39,10 @@ pub(crate) struct LakeHealth {
     pub write_error: Option<String>,
     #[serde(default)]
     pub retention_waits_for: Vec<String>,
+    #[serde(default)]
+    pub slow_nodes: Vec<String>,
+    #[serde(default)]
+    pub has_hung_disk: bool,
 }
 
 impl Control {

@@ -346,7 +346,15 @@ impl Findings<'_> {
         for node in config.with_role(Role::Lake) {
             let name = &node.name;
             let what = match self.checkups.get(&node.id).map(|checkup| &checkup.lake) {
-                None | Some(Some(Ok(_))) => continue,
+                None => continue,
+                Some(Some(Ok(text))) => {
+                    if serde_json::from_str::<LakeHealth>(text).is_ok_and(|it| it.has_hung_disk) {
+                        let remedy = "check it, or replace the machine. Meanwhile, edges send \
+                                      queries to the other lake nodes";
+                        self.problem(format!("the disk of {name} hangs"), remedy);
+                    }
+                    continue;
+                }
                 Some(None) => format!("{name} is starting, and is waiting for the store"),
                 Some(Some(Err(error))) => {
                     format!("{name} can't read the lake from the store: {error}")
@@ -378,6 +386,13 @@ impl Findings<'_> {
             });
         }
         let Ok(lake) = serde_json::from_value::<LakeHealth>(self.lake()) else { return };
+        self.warnings.extend(lake.slow_nodes.iter().map(|name| Problem {
+            what: format!(
+                "{name} fell behind the other lake nodes, which have taken over its work"
+            ),
+            remedy:
+                "check its CPU, its links and its firewall. It gets another try by itself".into(),
+        }));
         if lake.lag_seconds <= LAG_SECONDS {
             return;
         }

@@ -10,6 +10,7 @@ mod compact;
 mod copies;
 mod damage;
 mod disk_cache;
+mod disk_watch;
 mod doubts;
 mod erased;
 mod files;
@@ -75,6 +76,7 @@ pub struct Lake {
     unsettled: tokio::sync::mpsc::Sender<doubts::Unsettled>,
     inherited: Arc<inherited::Findings>,
     stands_aside: Arc<AtomicBool>,
+    disk_watch: disk_watch::DiskWatch,
     region_of: Arc<std::sync::OnceLock<stale::RegionOf>>,
     /// As of this reseed, the lake has so many of the erasures that the node has heard of.
     erasures_checked: Arc<Mutex<(tidewater_model::Timestamp, usize)>>,
@@ -100,6 +102,7 @@ pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> La
     objects.canvass = Some(canvass::Canvass::new(net.clone(), options.folder.as_deref()));
     let (unsettled, to_settle) = tokio::sync::mpsc::channel(doubts::MOST_WAITING);
     let lake = Lake {
+        disk_watch: options.folder.clone().map(disk_watch::DiskWatch::start).unwrap_or_default(),
         objects: Arc::new(objects),
         net,
         options: Arc::new(options),
@@ -145,6 +148,15 @@ impl Lake {
     /// While set, other lake nodes ingest this one's shards, if there are any that can.
     pub fn stand_aside(&self, stands_aside: bool) {
         self.stands_aside.store(stands_aside, Relaxed);
+    }
+
+    /// Whether queries should be sent to this node.
+    pub fn check_fitness(&self) -> tidewater_model::Result<()> {
+        match self.disk_watch.is_hung() {
+            true => Err(Code::Unavailable
+                .error("this lake node's disk hangs: check it, or replace the machine")),
+            false => Ok(()),
+        }
     }
 
     /// Ends ingest, commits and compaction wherever they are, as a crash would. Reads go on.

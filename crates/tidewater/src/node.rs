@@ -8,7 +8,7 @@ use tidewater_auth::{Authority, Revocation};
 use tidewater_catalog::Router;
 use tidewater_edge::Edge;
 use tidewater_gateway::Revocations;
-use tidewater_lake::Options;
+use tidewater_lake::{Lake, Options};
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
 use tidewater_net::{FileKind, Net};
 use tokio::runtime::{Builder, Runtime};
@@ -121,6 +121,7 @@ async fn start(net: Net) -> Result<Option<Running>> {
     control.report_crashes(crashes);
     let timed = net.clone();
     let mut routes = control.routes().merge(tidewater_console::routes(move || timed.likely_now()));
+    let mut checked_lake = None;
     if net.my_config().role == Role::Lake {
         let store = tidewater_store::connect(&net).await?;
         tidewater_lake::check_head_version(&net, &*store).await?;
@@ -154,6 +155,7 @@ async fn start(net: Net) -> Result<Option<Running>> {
         );
         let naming = control.clone();
         lake.name_regions_with(move |group| naming.region_of(group));
+        checked_lake = Some(lake.clone());
         let yielding = lake.clone();
         control.stand_aside_with(move |stands_aside| yielding.stand_aside(stands_aside));
         routes = routes.merge(lake.routes());
@@ -168,7 +170,10 @@ async fn start(net: Net) -> Result<Option<Running>> {
         )?);
     }
     let (had_homes, checked) = (edge.as_ref().is_some_and(|edge| edge.had_homes), edge.clone());
-    control.become_ready(had_homes, move || checked.as_ref().map_or(Ok(()), Edge::check_fitness));
+    control.become_ready(had_homes, move || {
+        checked_lake.as_ref().map_or(Ok(()), Lake::check_fitness)?;
+        checked.as_ref().map_or(Ok(()), Edge::check_fitness)
+    });
     let loop_parts = edge.as_ref().map(Edge::front_parts).unwrap_or_default();
     let (seats, fronts) =
         tidewater_gateway::serve(net.clone(), router, revocations, routes, loop_parts).await?;
