@@ -12,6 +12,8 @@ pub struct Config {
     pub region: String,
     /// How many loops the node's groups are dealt to.
     pub loops: usize,
+    /// How many cores the node has at first, which bounds the slow requests that it runs at once.
+    pub cores: usize,
     /// The lake nodes to ask who ingests what.
     pub lakes: Vec<NodeId>,
     pub jurisdictions: Jurisdictions,
@@ -62,6 +64,7 @@ impl Config {
             raft: tidewater_replication::Config::new(me, seed),
             region: region.into(),
             loops: 1,
+            cores: 32,
             lakes: Vec::new(),
             jurisdictions: Jurisdictions::default(),
             buffer_bytes: 1 << 30,

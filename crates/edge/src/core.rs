@@ -13,13 +13,14 @@ use crate::chores::UPKEEP_EVERY;
 use crate::env::{CallId, Env, Finished, JobKind, Output, PACE, ShipmentId};
 use crate::group::Group;
 use crate::handover::Handovers;
-use crate::home::Home;
+use crate::home::{Home, SlowTurns};
 use crate::leader::Call;
 use crate::pages::Eviction;
 use crate::purge::Purging;
 use crate::queue::Queue;
 use crate::reliability::Reliability;
 use crate::replica::{GroupKey, Replica};
+use crate::slow_line::{self, SlowLine};
 use crate::staged::Staged;
 use crate::tally::Tally;
 use crate::upgrade_memory::UpgradeMemory;
@@ -96,6 +97,7 @@ impl Core {
         let (upgrade_memory, rounds) = (UpgradeMemory::new(&config), Rounds::new(config.loops));
         let (local, mut seeds) = (LocalGroups::default(), StdRng::seed_from_u64(config.raft.seed));
         let (tallies, queued_calls): ([Tally; 9], Tally) = Default::default();
+        let slow_counts = slow_line::Counts::default();
         let empty = |raft| {
             let [doubting_folder, slow_requests, sending_groups, rest @ ..] = tallies.clone();
             let [applied_bytes, large_bytes, staged_bytes, failing_disk, groups_led, replicas] =
@@ -115,6 +117,7 @@ impl Core {
                 boot_clock_ahead_by: Duration::ZERO,
                 clock: Default::default(),
                 callers: Default::default(),
+                slow_turns: SlowTurns::new(SlowLine::new(config.cores, slow_counts.clone())),
                 wants_checkpoint: false,
                 wants_burst: false,
                 replicas_going_aside: 0,
@@ -214,7 +217,8 @@ impl Core {
         if self.env.wants_burst || !self.queue.is_empty() {
             return now;
         }
-        let is_throttled = self.groups.values().any(|it| it.is_stirred && it.is_throttled(now));
+        let is_throttled = !self.env.slow_turns.line.is_empty()
+            || self.groups.values().any(|it| it.is_stirred && it.is_throttled(now));
         let pace = if is_throttled { now + PACE } else { Duration::MAX };
         self.env.raft.deadline().min(self.next_upkeep).min(pace).min(self.env.clock.deadline())
     }
@@ -379,6 +383,7 @@ impl Core {
             self.stir_all();
             self.upkeep();
         }
+        self.give_slow_turns();
         loop {
             self.stir_with_raft();
             self.groups.values_mut().for_each(|group| group.propose(&mut self.env));
@@ -481,6 +486,7 @@ impl Core {
         let doubts = homes.any(|(_, group)| group.may_be_old_copy(&self.env));
         self.env.doubting_folder.set(doubts.into());
         self.groups.values_mut().for_each(|group| group.upkeep(&mut self.env));
+        self.tend_slow_turns();
         self.tend_inheritances();
         self.pace_handovers(self.env.raft.has_abdicated());
         self.tend_purge();

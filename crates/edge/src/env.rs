@@ -6,6 +6,7 @@ use crate::callers::Callers;
 use crate::clock::Clock;
 use crate::core::Core;
 use crate::group::Group;
+use crate::home::SlowTurns;
 use crate::replica::GroupKey;
 use crate::tally::Tally;
 use crate::upgrade_memory::UpgradeMemory;
@@ -107,8 +108,9 @@ pub(crate) struct Env {
     pub boot_clock_ahead_by: Duration,
     /// The loops in which some group of homes is an old copy, or may turn out to be one.
     pub doubting_folder: Tally,
-    /// Requests that are running on other threads.
+    /// Requests that are running on other threads, or hold something while they wait to.
     pub slow_requests: Tally,
+    pub slow_turns: SlowTurns,
     /// How many of the node's groups had databases leaving at the last upkeep.
     pub sending_groups: Tally,
     pub callers: Callers,

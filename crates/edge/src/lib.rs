@@ -61,6 +61,7 @@ mod scrub;
 mod sealed;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it feeds the core")]
 mod shell;
+mod slow_line;
 mod staged;
 mod state;
 mod survey;

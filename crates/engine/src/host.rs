@@ -248,6 +248,7 @@ impl sqlite::Host for Host<'_> {
         if self.overflow.get().is_some_and(|overflow| !overflow.scratch.is_wanted()) {
             self.meter.stop(Code::Unavailable.error("the upgrade was called off").into());
         }
+        self.meter.give_way();
         self.meter.pace(steps)
     }
 

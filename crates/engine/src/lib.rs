@@ -46,6 +46,7 @@ mod scratch;
 mod shape;
 mod shortcut;
 mod side;
+mod slices;
 mod sqlite;
 mod stale_entries;
 mod statistics;
@@ -69,6 +70,7 @@ pub use reading::{means_to_write, only_reads};
 pub use rewrite::{NewPages, Rewrite};
 pub use scratch::{Scratch, ScratchFile, SpilledChanges};
 pub use side::epoch_of;
+pub use slices::share_cores;
 
 pub use pragmas::PASS_BACK;
 pub use sqlite::{bound_statement_memory, is_containing_panics, prefetch};

@@ -7,6 +7,7 @@
 
 use crate::footprint::Footprint;
 use crate::halt::{Halt, STEPS_BETWEEN_LOOKS};
+use crate::slices::Slice;
 use crate::sqlite;
 use crate::{Budget, Client, PageFault};
 use rusqlite::ErrorCode;
@@ -110,6 +111,7 @@ pub struct Meter {
     last_moment: Cell<Option<Instant>>,
     /// SQLite's heap as a client's running statement found it.
     heap_at_start: Cell<Option<i64>>,
+    slice: Slice,
     may_refuse_memory: Cell<bool>,
     spoilt_connection: Cell<bool>,
     pub footprint: Footprint,
@@ -142,6 +144,7 @@ impl Meter {
             deadline: None.into(),
             last_moment: None.into(),
             heap_at_start: None.into(),
+            slice: Slice::default(),
             may_refuse_memory: true.into(),
             spoilt_connection: false.into(),
             footprint: Footprint::new(),
@@ -176,6 +179,7 @@ impl Meter {
 
     /// Planning is part of a statement.
     pub fn start_statement(&self) {
+        self.give_way();
         self.heap_at_start.set(Some(sqlite::heap_bytes()));
         if let Some(request_ends) = self.request_ends.get() {
             let age = self.client().map_or(Duration::ZERO, |client| client.statement_age);
@@ -183,6 +187,13 @@ impl Meter {
             let deadline = request_ends.min(Instant::now() + left);
             self.deadline.set(Some(deadline));
             self.last_moment.set(Some(deadline + OVERRUN_TIME));
+        }
+    }
+
+    /// Pauses a client's long request while others have their share of the cores. The thread must hold no lock.
+    pub fn give_way(&self) {
+        if self.client.is_some() && !self.has_stopped() {
+            self.slice.renew(Instant::now());
         }
     }
 

@@ -103,7 +103,7 @@ fn edge_config(rng: &mut impl Rng, story: Story, lakes: Vec<NodeId>) -> Config {
     let buffers =
         if story == Story::Outage { &[16 << 10][..] } else { &[48 << 10, 1 << 20, 1 << 20] };
     let buffer_bytes = pick(rng, buffers);
-    Config {
+    let config = Config {
         lakes,
         lease: Some(crate::leases::LENGTH),
         buffer_bytes,
@@ -118,5 +118,7 @@ fn edge_config(rng: &mut impl Rng, story: Story, lakes: Vec<NodeId>) -> Config {
         upgrade_bytes: pick(rng, &[2 << 10, 8 << 10, 1 << 20]),
         parcel_bytes: pick(rng, &[4 << 10, 64 << 10]),
         ..config
-    }
+    };
+    // An edge with short bursts also has few cores, so that its slow requests wait in line.
+    Config { cores: config.burst_calls, ..config }
 }

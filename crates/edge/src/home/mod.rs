@@ -23,6 +23,7 @@ mod ran;
 mod rewrites;
 mod shipping;
 mod slow;
+mod slow_turns;
 mod sql;
 mod stages;
 mod status;
@@ -38,6 +39,7 @@ mod warming;
 pub use cold::{Cold, ReadId};
 pub use log::Waiter;
 pub use orphans::Orphans;
+pub use slow_turns::SlowTurns;
 
 use crate::core::Core;
 use crate::entry::Item;
@@ -163,6 +165,7 @@ impl Leader {
         calls.extend(self.cold.waiting_calls());
         calls.extend(self.staging.waiting_calls());
         calls.extend(self.turns.waiting_calls());
+        calls.extend(slow_turns::end_waits_of(env, group));
         calls.extend(self.locks.waiting_calls());
         calls.extend(self.deferred.waiting_calls());
         calls.extend(self.moves.waiting_calls());

@@ -10,7 +10,6 @@
 
 use super::Home;
 use super::ran::sql_reply;
-use super::slow::SLOW_REQUESTS;
 use crate::entry::Item;
 use crate::env::JobKind;
 use crate::leader::{Call, Found, Preview, PreviewKey, Ticket, WantedPreview};
@@ -196,8 +195,8 @@ impl Home<'_> {
         if !self.lock(db).has_room_for_slow_read(&call) {
             return self.enqueue_read(call);
         }
-        if self.env.slow_requests.total() >= SLOW_REQUESTS {
-            return self.shed(id);
+        if !self.may_start_slowly(&call) {
+            return self.await_slow_turn(call);
         }
         let Ok(unsettled) = self.unsettled(&call, &wanted) else {
             return self.do_without_preview(call, wanted);
@@ -225,7 +224,7 @@ impl Home<'_> {
             }
             (call, old.fault.take().map_or(Ok(outcome), Err))
         };
-        self.spawn_in(JobKind::Slow, Some(id), work, move |home, (call, outcome)| {
+        self.spawn_sql(JobKind::Slow, (db, id), work, move |home, (call, outcome)| {
             home.leader.locks.end_slow_read(&call, false);
             let (reply, saw) = match outcome {
                 Ok(_)

@@ -8,7 +8,6 @@ use super::commit::Prepared;
 use super::ground::Ground;
 use super::ran::{Ran, rolled_back, sql_reply};
 use crate::callers::SlowCall;
-use crate::env::JobKind;
 use crate::leader::{Began, Call, Latest, Ticket};
 use crate::pages::{Fault, View};
 use std::sync::Arc;
@@ -19,14 +18,12 @@ use tidewater_model::sql::Output;
 use tidewater_model::{Code, Position};
 use tidewater_replication::Disk;
 
-/// How many requests a node runs on other threads at once.
-pub(super) const SLOW_REQUESTS: u64 = 256;
 /// No result of this size fits the small budget.
 const LARGE_BYTES: usize = 512 << 10;
 
 impl Home<'_> {
-    /// Runs a request on another thread, over a snapshot of its database. A transaction comes
-    /// with the time at which it began.
+    /// Runs a request that has its turn on another thread, over a snapshot of its database. A transaction
+    /// comes with the time at which it began.
     pub(super) fn run_slowly(
         &mut self,
         mut call: Call,
@@ -38,7 +35,7 @@ impl Home<'_> {
         let (db, id) = (call.db(), call.id);
         let (setting, place) = (self.setting(db), self.next_place(db, false));
         let holds_lock = transaction.as_ref().is_some_and(|(it, _)| !it.is_read_only());
-        let kind = if holds_lock || self.is_catalog() { JobKind::Any } else { JobKind::Slow };
+        let kind = self.kind_of_job(holds_lock);
         let age = match &transaction {
             Some((it, _)) if it.is_large() => Duration::ZERO,
             Some((_, began)) => self.env.since(*began),
@@ -64,7 +61,7 @@ impl Home<'_> {
             drop(pages);
             (call, ground.fetched(), Ran::new(disk, outcome, fault, ground, place))
         };
-        self.spawn_in(kind, Some(id), work, |home, (call, fetched, ran)| {
+        self.spawn_sql(kind, (db, id), work, |home, (call, fetched, ran)| {
             home.leader.cache.adopt(fetched);
             then(home, call, ran);
         });
@@ -87,8 +84,8 @@ impl Home<'_> {
     /// Whether a try on the core's thread would most likely be thrown away. A wrong guess costs one
     /// hop, and is then forgotten.
     pub(super) fn should_start_slowly(&mut self, call: &Call) -> bool {
-        self.lock(call.db()).expects_large_read(call)
-            && self.env.slow_requests.total() < SLOW_REQUESTS
+        self.is_turn_of(call)
+            || self.lock(call.db()).expects_large_read(call) && self.may_start_slowly(call)
     }
 
     /// Tries a slow request as a read, which holds nobody up.
@@ -97,8 +94,8 @@ impl Home<'_> {
         if !self.lock(db).has_room_for_slow_read(&call) {
             return self.enqueue_read(call);
         }
-        if self.env.slow_requests.total() >= SLOW_REQUESTS && !self.is_catalog() {
-            return self.shed(call.id);
+        if !self.may_start_slowly(&call) {
+            return self.await_slow_turn(call);
         }
         let view = match self.view(db) {
             Ok(view) => view,
@@ -178,10 +175,16 @@ impl Home<'_> {
         if self.lock(db).is_held() {
             return self.enqueue(db, call);
         }
-        let (writes, began) = (self.writes(db, weight), self.begin_work(db));
-        self.lock(db).take_for(&call, began.at);
-        self.run_slowly(call, Ground::Newest(view), writes, None, move |home, call, ran| {
-            home.finish_locked(call, ran, began);
+        if !call.keeps_its_place && !self.may_start_slowly(&call) {
+            return self.await_slow_turn(call);
+        }
+        let now = self.env.now.steady;
+        self.lock(db).take_for(&call, now);
+        self.in_slow_turn(call, move |home, call| {
+            let (writes, began) = (home.writes(db, weight), home.begin_work(db));
+            home.run_slowly(call, Ground::Newest(view), writes, None, move |home, call, ran| {
+                home.finish_locked(call, ran, began);
+            });
         });
     }
 

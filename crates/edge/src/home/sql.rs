@@ -190,6 +190,10 @@ impl Home<'_> {
         let writes = if locked || overloaded { Writes::Locked } else { self.writes(db, weight) };
         let setting = self.setting(db);
         let ran = self.run_here(&mut call, &setting, writes);
+        // If it waited for its pages without the lock, the next in the queue would take that.
+        if call.has_missed() && call.has_awaited_lock && !locked && !overloaded {
+            return self.write_slowly(Call { cold: None, keeps_its_place: true, ..call }, weight);
+        }
         if call.has_missed() {
             return self.run_cold(call);
         }

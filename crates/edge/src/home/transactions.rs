@@ -9,7 +9,6 @@
 use super::Home;
 use super::ground::Ground;
 use super::ran::{Ran, rolled_back};
-use crate::env::JobKind;
 use crate::leader::{Began, Call, Open, Snapshot, Ticket};
 use crate::pages::{Cache, Fault, Lasting, View};
 use crate::replica::Replica;
@@ -170,7 +169,9 @@ impl Home<'_> {
         let (began, mut transaction) = (open.began(), open.resume());
         self.make_large_if_asked(&call, &mut transaction);
         let Some(trail) = transaction.take_trail() else {
-            return self.carry_on_slowly(call, basis, (transaction, began), then);
+            return self.in_slow_turn(call, move |home, call| {
+                home.carry_on_slowly(call, basis, (transaction, began), then);
+            });
         };
         let (db, request) = call.sql();
         let (setting, place) = (self.setting(db), self.next_place(db, false));
@@ -189,11 +190,13 @@ impl Home<'_> {
                 let ran = Ran::new(&*self.env.disk, outcome, fault, basis.ground, place);
                 then(self, call, ran);
             }
-            Err(trail) => self.retrace(call, basis, trail, began, then),
+            Err(trail) => self.in_slow_turn(call, move |home, call| {
+                home.retrace(call, basis, trail, began, then);
+            }),
         }
     }
 
-    /// There is one holder of the lock, but a database's snapshots must take turns.
+    /// For a call that has its turn. There is one holder of the lock, but a database's snapshots must take turns.
     fn carry_on_slowly(
         &mut self,
         call: Call,
@@ -202,6 +205,10 @@ impl Home<'_> {
         then: impl FnOnce(&mut Home<'_>, Call, Ran) + Send + 'static,
     ) {
         let db = call.db();
+        // The database of a snapshot may have gone meanwhile.
+        if self.find(db).is_err() {
+            return self.dispatch(call);
+        }
         let Ground::Snapshot(view) = ground else {
             return self.run_slowly(call, ground, writes, Some(open), then);
         };
@@ -226,21 +233,16 @@ impl Home<'_> {
     ) {
         metrics::counter!("tidewater_slow_requests_total").increment(1);
         let engine = self.env.engine.clone();
-        let kind = match basis.ground {
-            Ground::Snapshot(_) => JobKind::Slow,
-            Ground::Newest(_) => JobKind::Any,
-        };
+        let kind = self.kind_of_job(matches!(basis.ground, Ground::Newest(_)));
         let work = move |disk: &dyn Disk| {
             let mut pages = basis.ground.reader(disk, false);
             let (made, fault) = (engine.retrace(trail, &mut pages), pages.fault.take());
             drop(pages);
             (made, fault, basis)
         };
-        self.spawn_in(kind, Some(call.id), work, move |home, made| match made {
+        self.spawn_sql(kind, (call.db(), call.id), work, move |home, made| match made {
             (_, Some(fault), _) => then(home, call, Ran::Faulted(fault)),
             (Err(error), ..) => then(home, call, Ran::NotDone(Outcome::Refused(error))),
-            // The database of a snapshot may have gone meanwhile.
-            _ if home.find(call.db()).is_err() => home.dispatch(call),
             (Ok(open), _, basis) => home.carry_on_slowly(call, basis, (open, began), then),
         });
     }

@@ -21,16 +21,21 @@ pub fn count_shed() -> Error {
 
 pub struct Call {
     pub id: CallId,
+    /// Its waits count from then. The time that it spends in the line of slow requests is added.
     pub arrived: Duration,
     /// Whether a majority is already known to have followed this leader since the call arrived.
     pub confirmed: bool,
     /// Whether it has turned out to be a write that needs more than the core's budget.
     pub writes_slowly: bool,
+    /// Whether it has waited for its database's lock.
+    pub has_awaited_lock: bool,
+    /// Whether it has come first in a queue once. It then keeps the lock while it waits for another thread.
+    pub keeps_its_place: bool,
     /// Whether a slow read of it has lost its pages, so that the next must pin them.
     pub pins_pages: bool,
     /// Set once it has missed a page.
     pub cold: Option<Box<Cold>>,
-    /// When it first ran on another thread. Its time limit counts from then, however often it runs.
+    /// When it first ran on another thread, or waited to. Its time limit counts from then, however often it runs.
     pub began_slowly: Option<Duration>,
     /// Set once it has turned out to be a read that needs an upgrade which can't commit.
     pub preview: Option<Box<WantedPreview>>,
@@ -46,6 +51,8 @@ impl Call {
             arrived,
             confirmed,
             writes_slowly: false,
+            has_awaited_lock: false,
+            keeps_its_place: false,
             pins_pages: false,
             cold: None,
             began_slowly: None,

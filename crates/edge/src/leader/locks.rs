@@ -407,12 +407,14 @@ impl<'a> Lock<'a> {
         self.freed.push(self.db);
     }
 
-    /// Holds a call until the lock is free, unless too many wait already.
-    pub fn enqueue(&mut self, call: Call) -> Result<(), CallId> {
+    /// Holds a call until the lock is free, unless too many wait already. One that comes back keeps its place.
+    pub fn enqueue(&mut self, mut call: Call) -> Result<(), CallId> {
         if self.active.queue.len() >= QUEUED_CALLS {
             return Err(call.id);
         }
-        self.active.queue.push_back(call);
+        call.has_awaited_lock = true;
+        let place = self.active.queue.partition_point(|it| it.arrived <= call.arrived);
+        self.active.queue.insert(place, call);
         self.watched.insert(self.db);
         Ok(())
     }

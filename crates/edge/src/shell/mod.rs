@@ -56,6 +56,7 @@ const MOST_LOOPS: usize = 16;
 const LOOPS_BY_DEFAULT: usize = 8;
 const LOOPS_ON_ONE_MACHINE: usize = 2;
 const LOOK_FOR_MARK_EVERY: Duration = Duration::from_millis(250);
+const COUNT_CORES_EVERY: Duration = Duration::from_millis(500);
 const CATALOG_WAIT: Duration = Duration::from_secs(4);
 /// Set, an edge makes a checkpoint every few seconds, so that a short run meets copies. It is off as it
 /// writes each page far more often. Turn it on in fault runs. See journal/fault-run.md.
@@ -217,8 +218,24 @@ fn serve(
         };
         Server::start(crew.clone(), arrivals, outside)?;
     }
+    tokio::spawn(report_cores(loops.clone()));
     tokio::spawn(report_peers(net.clone(), loops.clone(), EndsTheLoops(crew)));
     Ok(Edge { local, had_homes, loops, facts, front_parts: front_parts.into() })
+}
+
+/// A process can be given other cores, or another quota of them, while it runs.
+async fn report_cores(loops: Arc<[Address]>) {
+    let mut known = 0;
+    loop {
+        let cores = std::thread::available_parallelism().map_or(known, usize::from);
+        if std::mem::replace(&mut known, cores) != cores {
+            tidewater_engine::share_cores(cores);
+            loops
+                .iter()
+                .for_each(|to| to.inbox.send(Input::for_core(move |it| it.set_cores(cores))));
+        }
+        tokio::time::sleep(COUNT_CORES_EVERY).await;
+    }
 }
 
 /// It is dropped with the runtime, and so with all who could call.
@@ -256,10 +273,11 @@ fn config(net: &Net) -> io::Result<Config> {
     let (cluster, node) = (net.config(), net.my_config());
     let stats = rustix::fs::statvfs(&node.dir)?;
     let cores = std::thread::available_parallelism()?.get();
-    let cores =
+    let loops =
         cores.min(if is_on_one_machine(net) { LOOPS_ON_ONE_MACHINE } else { LOOPS_BY_DEFAULT });
     let mut config = Config {
-        loops: cluster.edge.threads.map_or(cores, usize::from).clamp(1, MOST_LOOPS),
+        loops: cluster.edge.threads.map_or(loops, usize::from).clamp(1, MOST_LOOPS),
+        cores,
         lakes: lakes(net),
         jurisdictions: cluster.jurisdictions.clone(),
         catalog_wait: CATALOG_WAIT,
