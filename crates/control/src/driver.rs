@@ -11,6 +11,7 @@ use crate::layout::{GroupState, Layout, NodeState, RegionState};
 use crate::placement::{Change, Placement};
 use crate::release_notes::{RowsChanged, rows_changed_in};
 use crate::settings::Profile;
+use crate::spreading::forgotten;
 use crate::stages::{Stop, stops_due};
 use crate::survey::Survey;
 use futures::FutureExt;
@@ -56,6 +57,7 @@ pub(crate) enum Job {
     FinishMoves { source: GroupId, target: GroupId },
     FreeStranded { source: GroupId, target: GroupId },
     Spread(String),
+    SpreadAgain(String),
     Finalize,
     StopRollout(Stop),
     NoteRows,
@@ -76,7 +78,7 @@ impl std::fmt::Display for Job {
             Self::FinishMoves { source, target } | Self::FreeStranded { source, target } => {
                 write!(f, "moving from group {source} to group {target}")
             }
-            Self::Spread(app) => write!(f, "publishing {app}"),
+            Self::Spread(app) | Self::SpreadAgain(app) => write!(f, "publishing {app}"),
             Self::NoteRows => write!(f, "noting what releases changed"),
             Self::SetFloors => write!(f, "skipping the LSNs that reused names have had"),
             Self::TellOfFloors(group) => write!(f, "telling group {group} about reused names"),
@@ -190,8 +192,8 @@ impl Driver {
         // Reaped before the catalog is read, so that no job starts again on a view from before it.
         self.reap().await;
         let control = self.control.clone();
-        let (mut layout, (mut jobs, material)) =
-            futures::try_join!(control.layout(), control.unfinished_jobs())?;
+        let (mut layout, (mut jobs, material), spread_apps) =
+            futures::try_join!(control.layout(), control.unfinished_jobs(), control.spread_apps())?;
         jobs.extend(jobs_in(&layout));
         self.start(&jobs, &layout, material);
 
@@ -232,6 +234,7 @@ impl Driver {
             rows_changed = self.rows_to_note(&survey);
             late.extend((!rows_changed.is_empty()).then_some(Job::NoteRows));
             late.extend(floor_jobs(are_floors_due, &layout, &survey));
+            late.extend(forgotten(spread_apps, &layout, &survey).into_iter().map(Job::SpreadAgain));
         }
         self.start(&late, &layout, Material { shifts, rows_changed, ..Material::default() });
 
@@ -350,8 +353,9 @@ impl Driver {
             let (control, shared, work) = (self.control.clone(), shared.clone(), job.clone());
             let task = tokio::spawn(async move {
                 tokio::time::sleep(delay).await;
-                // During a sweep there is always more to note, so the rounds would never pause.
-                let wakes = work != Job::NoteRows;
+                // During a sweep there is always more to note, so the rounds would never pause. Nor
+                // would they for a group that answers, and still lacks what it was given.
+                let wakes = !matches!(work, Job::NoteRows | Job::SpreadAgain(_));
                 let outcome = run_job(&control, work, &shared.0, &shared.1).await;
                 if wakes {
                     control.0.driver.wake.notify_one();
@@ -429,7 +433,7 @@ async fn run_job(control: &Control, job: Job, layout: &Layout, material: &Materi
         }
         Job::FinishMoves { source, target } => control.finish_moves(source, target).await,
         Job::FreeStranded { source, target } => control.free_stranded(source, target).await,
-        Job::Spread(app) => control.spread_to_all(&app).await,
+        Job::Spread(app) | Job::SpreadAgain(app) => control.spread_to_all(&app).await,
         Job::NoteRows => control.note_rows(&material.rows_changed).await,
         Job::SetFloors => control.set_floors().await,
         Job::TellOfFloors(group) => control.tell_that_floors_are_set(group).await,

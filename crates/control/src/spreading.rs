@@ -2,17 +2,21 @@
 //!
 //! The driver goes on giving it to them. Meanwhile they only lack something new, which is no reason
 //! to hold up the others. But they don't enforce a lock or a retirement that they lack.
+//!
+//! A group can also lose a version that it took: an old copy of it may take one before anybody can tell
+//! that it is old. So the driver compares what each group says it has with the catalog, in every round.
 
 use crate::Control;
-use crate::apps::Publication;
-use crate::survey::LeaderReport;
+use crate::apps::{Publication, newest};
+use crate::layout::Layout;
+use crate::survey::{LeaderReport, Survey};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tidewater_catalog::Timeouts;
-use tidewater_model::home::{GroupCall, GroupRoute};
+use tidewater_catalog::{Row, Sql, Timeouts};
+use tidewater_model::home::{AppStatus, GroupCall, GroupRoute, GroupStatus};
 use tidewater_model::lineage::Rift;
-use tidewater_model::versions::StoredVersion;
-use tidewater_model::{Code, Result, Version};
+use tidewater_model::versions::{Revision, StoredVersion};
+use tidewater_model::{AppId, Code, Result, Version};
 use tidewater_schema::App;
 
 /// A version that the catalog has.
@@ -52,19 +56,59 @@ impl Release {
     }
 }
 
+/// An app whose newest version every group has once taken.
+pub(crate) struct SpreadApp {
+    id: AppId,
+    name: String,
+    newest: Version,
+}
+
+/// Names the apps whose newest version, or the last change to its rollout, a group no longer has.
+/// The `apps` must have been read before the survey began.
+pub(crate) fn forgotten(apps: Vec<SpreadApp>, layout: &Layout, survey: &Survey) -> Vec<String> {
+    let homes = layout.homes().filter(|it| !layout.written_off.contains(&it.group));
+    let statuses = homes.filter_map(|it| Some(&survey.groups.get(&it.group)?.status));
+    let held = Vec::from_iter(statuses.filter(|it| it.rift.is_none()).map(revisions_in));
+    let is_forgotten = |app: &SpreadApp| {
+        is_lacking(app.newest, held.iter().map(|it| it.get(&app.id).copied().unwrap_or_default()))
+    };
+    apps.into_iter().filter(is_forgotten).map(|app| app.name).collect()
+}
+
+fn revisions_in(status: &GroupStatus) -> BTreeMap<AppId, Revision> {
+    status.apps.iter().map(|it| (it.app, it.revision())).collect()
+}
+
+/// Whether one of the groups lacks the `newest` version, or has an earlier rollout of it than another.
+fn is_lacking(newest: Version, held: impl Iterator<Item = Revision> + Clone) -> bool {
+    let latest = held.clone().filter(|(version, _)| *version == newest).max();
+    held.min().is_some_and(|least| least < latest.unwrap_or((newest, Default::default())))
+}
+
 impl Control {
+    pub(crate) async fn spread_apps(&self) -> Result<Vec<SpreadApp>> {
+        let sql = Sql::new("SELECT id, name, newest FROM apps WHERE everywhere >= newest");
+        let app_in =
+            |row: &mut Row| SpreadApp { id: row.get(), name: row.get(), newest: row.get() };
+        self.catalog().read(sql, app_in).await
+    }
+
     /// Names the groups that didn't take the newest of the `versions`.
     pub(crate) async fn spread(&self, versions: &App, groups: &[GroupRoute]) -> Vec<String> {
         groups.iter().for_each(|route| self.router().learn(route));
         let routes = &BTreeMap::from_iter(groups.iter().map(|route| (route.group, route)));
+        let newest = newest(versions);
         let finish = |group, reply: Option<_>| async move {
             let report = match reply {
                 Some(reply) => Ok(LeaderReport::from(reply)),
                 None => self.give_and_ask(routes[&group], versions).await,
             };
-            // What a stopped old copy takes is gone once its newest folders are put back.
-            let is_kept =
-                report.is_ok_and(|it| !it.status.rift.is_some_and(Rift::is_of_an_old_copy));
+            // What a stopped old copy takes is gone once its newest folders are put back, which may
+            // also have happened between the two calls.
+            let is_kept = report.is_ok_and(|LeaderReport { status, .. }| {
+                let has_it = |it: &AppStatus| it.app == newest.app && it.newest >= newest.version;
+                status.apps.iter().any(has_it) && !status.rift.is_some_and(Rift::is_of_an_old_copy)
+            });
             (!is_kept).then_some(group)
         };
         let publish = GroupCall::Publish(versions.for_group(versions.newest()));
@@ -87,5 +131,25 @@ impl Control {
             behind => Err(Code::Unavailable
                 .error(format!("these groups don't have its newest version yet: {behind}"))),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_model::Timestamp;
+
+    fn lacks_2(held: &[(u32, u64)]) -> bool {
+        is_lacking(Version(2), held.iter().map(|it| (Version(it.0), Timestamp(it.1 as _))))
+    }
+
+    #[test]
+    fn a_group_that_has_lost_a_version_or_a_change_to_its_rollout_is_noticed() {
+        assert!(lacks_2(&[(2, 0), (1, 9)]));
+        assert!(lacks_2(&[(1, 0), (1, 0)]));
+        assert!(lacks_2(&[(2, 5), (2, 7)]));
+        assert!(!lacks_2(&[(2, 7), (2, 7)]));
+        assert!(!lacks_2(&[(2, 0), (3, 7)]), "a later release is the publisher's to spread");
+        assert!(!lacks_2(&[]));
     }
 }
