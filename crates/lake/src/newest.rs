@@ -60,6 +60,7 @@ impl Lake {
                 if head.committer == self.net.me() {
                     self.await_witness(canvass, &head).await;
                 }
+                self.volunteer(canvass, &head).await;
                 return Ok(head);
             }
             // A committer that this node can't reach shows that it is well by committing.
@@ -95,6 +96,16 @@ impl Lake {
         while !self.is_witnessed(canvass, head) && began.elapsed() < HEARING_TIME {
             sleep(began.elapsed().clamp(WITNESS_TIME, ASK_AGAIN)).await;
         }
+    }
+
+    pub(crate) fn after_read(&self) {
+        let (lake, head) = (self.clone(), self.objects.latest());
+        self.spawn(async move {
+            let Some(canvass) = &lake.objects.canvass else { return };
+            if !head.shards.is_empty() {
+                lake.volunteer(canvass, &head).await;
+            }
+        });
     }
 
     pub(crate) fn after_commit(&self, head: Arc<Head>) {

@@ -58,6 +58,8 @@ pub(crate) enum Call {
     Step(crate::compact::Errand),
     /// The committer has committed this snapshot. Replies `()` once the node is its [witness](crate::witness).
     Announce(Since<4, SnapshotId>),
+    /// The caller has kept this snapshot, whose announcement missed it. Replies whether it is the committer's last.
+    Volunteer(Since<5, SnapshotId>),
 }
 
 pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
@@ -96,6 +98,7 @@ pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
         lake.objects.is_inherited.store(node.is_inherited(), Relaxed);
         if is_read {
             lake.announce(node.trouble(), &mut warned);
+            lake.after_read();
         }
         let may_found = node.heard() == Heard::default();
         for output in out.drain(..) {
@@ -199,6 +202,10 @@ impl Lake {
             Call::Announce(snapshot) => {
                 self.objects.canvass.as_ref()?.witness().note_announced(*snapshot);
                 call.reply(&());
+                None
+            }
+            Call::Volunteer(snapshot) => {
+                call.reply(&self.take_volunteer(self.objects.canvass.as_ref()?, *snapshot));
                 None
             }
             Call::Wake => {

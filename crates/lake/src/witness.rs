@@ -5,6 +5,8 @@
 //! after [`HEARING_TIME`]. By then each of them has read a commit that was not announced to it, or knows that it has missed
 //! some time. Every node also keeps the highest id in a [file](crate::kept_id), for when all of them restart. One that has
 //! lost that file may have been the only witness, so it counts as silent until it learns of a later id.
+//!
+//! A node that an announcement has missed, as when it was just starting, offers itself as a witness when it reads that commit.
 
 use crate::Lake;
 use crate::canvass::{Canvass, answer_time};
@@ -67,6 +69,11 @@ impl Witness {
         self.testimony.announced = self.testimony.announced.max(Some(id));
     }
 
+    /// Notes that another node has kept one of this node's commits.
+    fn note_shared(&mut self, id: SnapshotId) {
+        (self.shared, self.alone_since) = (self.shared.max(id), None);
+    }
+
     fn may_tell(&self, id: SnapshotId) -> bool {
         id <= self.shared || self.alone_since.is_some_and(|it| it.elapsed() >= HEARING_TIME)
     }
@@ -84,10 +91,31 @@ impl Lake {
         canvass.witness().alone_since.get_or_insert_with(Instant::now);
         while let Some(answer) = answers.next().await {
             if answer.is_ok() {
-                let mut witness = canvass.witness();
-                (witness.shared, witness.alone_since) = (witness.shared.max(*id), None);
+                canvass.witness().note_shared(*id);
             }
         }
+    }
+
+    /// Has the committer count on this node for a commit that was not announced to it. A node that has forgotten
+    /// its ids can't, since the store may have gone back behind them.
+    pub(crate) async fn volunteer(&self, canvass: &Canvass, head: &Head) {
+        let (own, committer) = (canvass.witness().testimony, head.committer);
+        if committer == self.net.me() || own.is_blank() || own.announced >= Some(head.snapshot) {
+            return;
+        }
+        let Some(id) = Since::new(head.version, head.snapshot) else { return };
+        canvass.witness().keep(*id);
+        let (call, patience) = (Call::Volunteer(id), answer_time(&self.net, committer));
+        if let Ok(true) = self.net.call(committer, Service::Lake, &call, patience).await {
+            canvass.witness().note_announced(*id);
+        }
+    }
+
+    /// Says whether the commit is this node's last. It stops going on alone before it looks, so that it gives out
+    /// no later id behind the volunteer's back.
+    pub(crate) fn take_volunteer(&self, canvass: &Canvass, id: SnapshotId) -> bool {
+        canvass.witness().note_shared(id);
+        canvass.testimony().announced == Some(id) && self.objects.latest().snapshot == id
     }
 
     /// Whether this node, as the committer, may give out the id of one of its commits. Until an update is finalized

@@ -76,6 +76,7 @@ cases! {
     stop_only_deleted_leaves_out_children_of_a_row_that_is_not_in_doubt fails with "back both times, got [[], ",
     stop_rebuilt_group_seats_its_dead_member_again,
     stop_region_lost_in_two_steps_cannot_be_written_off,
+    stop_lake_node_that_missed_an_announcement_reads_nothing_in_a_full_store,
     stop_release_given_to_a_stopped_old_copy_never_reaches_the_newest,
     stop_reseed_at_a_fast_clock_refuses_reads_of_the_present,
     stop_reseed_leaves_a_backups_databases_in_a_retired_group,
