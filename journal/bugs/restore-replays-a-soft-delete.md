@@ -9,6 +9,9 @@
   sparing any column that was all NULL. That is just how `deleted_at` looks where nobody had deleted anything.
 - **Wrong guess:** That the values alone tell the two apart. A tester copied `updated_at` into the mark, with a `WHERE` that was true of
   every row. So a fill whose `UPDATE` picks its rows is no backfill either.
-- **Cost and limits:** A backfill with one constant, or with such a `WHERE`, needs `--with-release`. A release that marks every row of an
-  all-NULL column with a value of its own, and has no `WHERE`, is the same SQL as a backfill, and passes.
-- **Tests:** `loss_restore_replays_a_soft_delete_unasked`, `loss_restore_replays_a_release_that_filled_blanks`.
+- **Second fix:** A release that marks every row, with no `WHERE`, is the same SQL as a backfill, and still passed. The case that wanted a
+  backfill to pass is about `--only-deleted`, which leaves live rows alone and gives a returning row what the release would have given it
+  anyway. So only that kind of restore passes a backfill now. Every other asks.
+- **Cost and limits:** A restore to a moment between the release that adds a column and the one that fills it needs `--with-release`.
+- **Tests:** `loss_restore_replays_a_soft_delete_unasked`, `loss_restore_replays_a_release_that_filled_blanks`,
+  `loss_restore_takes_a_soft_delete_of_every_row_for_a_backfill`.

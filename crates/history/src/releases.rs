@@ -262,6 +262,7 @@ impl Carried {
                     &earlier,
                     &migrated.touched,
                     (namesakes, &effects, &app.version(stop).expect("it is a stop").sql),
+                    upgrades.is_some_and(Upgrades::only_adds),
                 )?;
                 release.doubt_updates(&effects);
                 if let Some(spare) = spare.filter(|_| release.overwrites_any(&refilled)) {
@@ -436,6 +437,7 @@ impl ReleaseReport {
         earlier: &Earlier,
         touched: &BTreeSet<TableId>,
         (namesakes, effects, sql): (&[Namesake], &Effects, &str),
+        only_adds: bool,
     ) -> Result<()> {
         let moment = earlier.values().min_by_key(|it| it.version).unwrap_or(before);
         for (stored, new) in compared(after, touched).map_err(failed)? {
@@ -454,7 +456,7 @@ impl ReleaseReport {
                     as_tree(before, old).map_err(failed)?
                 };
                 let sides = [(&before.file.connection, old), (&after.file.connection, new)];
-                let fills = Fills { had: moment.columns_among(old), sql };
+                let fills = Fills { had: moment.columns_among(old), sql, only_adds };
                 kept = effect.follow(sides, &pairs, &fills)?;
                 // A row that is only a key has no other value to be known by, but stays unlike the rest.
                 let is_only_a_key = |it: &Table| it.columns.len() == 1 && it.primary_key.len() == 1;

@@ -1,6 +1,7 @@
 """A restore passes unasked a release that filled NULLs, or changed blanks, in a column that the moment had.
 
-C5. Each such release must be named. One that fills a new column, computes an empty one for every row, or converts values and leaves NULLs, must not be.
+C5. Each such release must be named, even a backfill, which is the same SQL as a soft delete of every row. One that fills a
+new column, or converts values and leaves NULLs, must not be.
 """
 
 from harness import Failure, cluster, finish, now
@@ -12,8 +13,8 @@ CASES = {
     "one-of-two": ("NULL", "NULL", ["UPDATE jobs SET mark = price WHERE id = 1"], True),
     "null-to-zero": ("NULL", "0", ["UPDATE jobs SET mark = 0 WHERE mark IS NULL"], True),
     "empty-to-null": ("''", "'x'", ["UPDATE jobs SET mark = nullif(mark, '')"], True),
-    "backfill": ("NULL", "NULL", ["UPDATE jobs SET mark = price * 100"], False),
-    "rest": ("NULL", "NULL", ["UPDATE jobs SET mark = id WHERE jobs.mark IS NULL"], False),
+    "backfill": ("NULL", "NULL", ["UPDATE jobs SET mark = price * 100"], True),
+    "rest": ("NULL", "NULL", ["UPDATE jobs SET mark = id WHERE jobs.mark IS NULL"], True),
     "picked": ("NULL", "NULL", ["UPDATE jobs SET (price, mark) = (price, id) WHERE id"], True),
     "new-column": ("NULL", "1", ["ALTER TABLE jobs ADD due", "UPDATE jobs SET due = 7"], False),
     "converted": ("NULL", "0", ["UPDATE jobs SET mark = mark * 9, price = price * 9"], False),

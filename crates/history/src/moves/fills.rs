@@ -1,4 +1,8 @@
-//! Tells a backfill of an empty column, which loses nothing, from a mark such as a soft delete's.
+//! Says when a release may fill a column that was empty at the moment, without the restore asking.
+//!
+//! A backfill and a soft delete of every row can be the same SQL, so a restore that writes over live rows always
+//! asks. One that only brings back deleted rows leaves the others as the release made them. There a backfill
+//! makes the returning rows like the rest, as they would be had nobody deleted them.
 
 use crate::failed;
 use rusqlite::Connection;
@@ -11,6 +15,8 @@ pub struct Fills<'a> {
     /// The columns that the moment had. In those, even a NULL is a value that may be lost.
     pub had: Vec<ColumnId>,
     pub sql: &'a str,
+    /// Whether the restore leaves the live rows as they are.
+    pub only_adds: bool,
 }
 
 impl Fills<'_> {
@@ -23,7 +29,8 @@ impl Fills<'_> {
                 format!("SELECT {test} FROM (SELECT {column} AS cell FROM {table} NOT INDEXED)");
             file.query_row(&sql, [], |row| row.get::<_, bool>(0)).map_err(failed)
         };
-        Ok(holds(old, "count(cell) = 0")?
+        Ok(self.only_adds
+            && holds(old, "count(cell) = 0")?
             && holds(new, "count(cell) = count(*) AND min(cell) IS NOT max(cell)")?
             && ![old.2, new.2].iter().any(|it| picks_rows(self.sql, &it.name)))
     }

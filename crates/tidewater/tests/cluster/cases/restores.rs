@@ -1,7 +1,7 @@
 //! The cases in `tests/cases/restores`.
 
 cases! {
-    loss_restore_takes_a_soft_delete_of_every_row_for_a_backfill fails with "the live jobs are []",
+    loss_restore_takes_a_soft_delete_of_every_row_for_a_backfill,
     loss_restore_replays_a_release_that_filled_blanks,
     stop_undo_keeps_damage_beside_a_redefined_column,
     stop_undo_keeps_damage_once_a_column_in_its_where_is_dropped,
