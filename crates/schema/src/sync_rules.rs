@@ -72,12 +72,15 @@ pub(crate) fn after(
             return rules.set(words, schema, live).map(|it| stated.borrow_mut().extend(it));
         };
         // The name stands for the table that older versions keep, and for any that has taken its place.
+        let had = rules.0.get(&dropped.id).copied();
         let of_older = rules.set(words, first, live);
         stated.borrow_mut().insert(dropped.id);
         if schema.table_named(&dropped.name).is_none() {
             return of_older.map(drop);
         }
-        if of_older.is_err() {
+        // The rule is meant for the new table, so it gives nobody rows of the old one that they lacked.
+        let may_widen = had != Some(SyncRule::Whole) && had.as_ref() != rules.0.get(&dropped.id);
+        if of_older.is_err() || may_widen {
             rules.0.remove(&dropped.id);
         }
         rules.set(words, schema, live).map(|it| stated.borrow_mut().extend(it))
@@ -301,6 +304,30 @@ mod tests {
         let narrowed = rules_after("DROP TABLE t; PRAGMA sync = 't by who'", None);
         assert!(matches!(narrowed, Ok(Some(SyncRule::ByOwner(_)))));
         assert_eq!(rules_after(&format!("{remake} PRAGMA sync = 't by tech'"), None), Ok(None));
+    }
+
+    #[test]
+    fn the_rule_of_a_new_table_never_opens_the_dropped_one_of_its_name() {
+        let table = "CREATE TABLE t(id TEXT PRIMARY KEY, a, b);";
+        for (was, is, stays) in [
+            ("none", "read_only", false),
+            ("by a", "whole", false),
+            ("by a", "by b", false),
+            ("read_only", "whole", false),
+            ("by a", "by a", true),
+            ("whole", "by a", true),
+        ] {
+            let mut app = App::default();
+            for (drop, rule) in [("", was), ("DROP TABLE t;", is)] {
+                let sql = format!("{drop} {table} PRAGMA sync = 't {rule}'").into();
+                let cluster_version = RESTATED_SINCE;
+                let migration = Migration { sql, cluster_version, ..Default::default() };
+                app.push(publish(&app, &migration).unwrap().into());
+            }
+            let old = app.version(Version(1)).unwrap().schema.tables[0].id;
+            let rules = sync_rules(&app.version(Version(2)).unwrap()).unwrap();
+            assert_eq!(rules.0.contains_key(&old), stays, "from {was} to {is}");
+        }
     }
 
     #[test]
