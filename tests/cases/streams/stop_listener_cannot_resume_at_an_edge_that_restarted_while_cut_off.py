@@ -14,7 +14,7 @@ with nodes.three_regions() as c:
     for _ in range(2):
         near.rows("acme", "INSERT INTO jobs VALUES (NULL)")
     try:
-        event = next(events(near.url, "/db/acme/changes", "2"))[2]
+        heard = [next(events(near.url, "/db/acme/changes", it))[2]["lsn"] for it in ("1", "2")]
     except Failure as failure:
         finish(False, f"the listener was refused with {failure}")
-    finish(event["lsn"] == 3, f"the listener heard {event}")
+    finish(heard == [2, 3], f"after the cursors 1 and 2, listeners heard the LSNs {heard}")
