@@ -50,10 +50,22 @@ What they lack, row by row:
 3. Neither version was run. This is an open limit, and not a proof.
 4. It holds only for a proxy that never passes the script on. That the later `commit()` sends nothing is from the source.
 
-A script is also still hidden if it is refused before its body is read, as for a token that has expired. That is not beyond a server, and is open:
-`loss_script_of_pythons_libsql_is_hidden_if_its_token_is_refused`.
+## Scripts that are refused unread
+
+The first fix left a script hidden if it got an HTTP error before its body was read, as for an expired token or at an overloaded edge. Such an error now becomes the
+same reply as any failed script's. The start of the body is judged by the client's own spelling, since an edge must not read or parse 32 MiB for a token that it has refused.
+The reply has no baton, as that would need the token's rights. A database that allows the client keeps its HTTP errors for a sound token. For a refused one all databases
+answer alike, so that it learns nothing. `loss_script_of_pythons_libsql_is_hidden_if_its_token_is_refused` shows it for the token. The overloaded edge takes the same path, and has no test.
 
 **Cost.** Each node reads the catalog twice or three times every 5 s. The client's requests ask the home about their database once a second.
 
 **Tests.** In `tests/cases/clients`: `loss_failed_script_is_hidden`, `promise_setting_for_pythons_libsql`, `promise_new_apps_refuse`, `loss_refusal_of_pythons`, `loss_new_app_accepts`, `loss_pythons_script`,
 `loss_python_replicas_failed`, `wrong_python_commits_half_a_block_on` and `wrong_python_replica_commits`.
+
+## A transaction of three scripts
+
+**Found by** a later tester, a model: `BEGIN;`, an insert and `COMMIT;` as three scripts wrote nothing, and `commit()` then succeeded. The first fix had made this.
+
+A script of only `COMMIT` is the same request as `commit()`. Its refusal was hidden, and also ended the pretended transaction. Now a `COMMIT` that fails leaves the client in its
+transaction, as SQLite's does, so the next `commit()` fails too. Only a rollback ends it. Running a lone `BEGIN` was dropped: the client's own would then hold the lock for a write that
+is about to be refused. `loss_refusal_of_pythons_libsql_silently_drops_a_transaction_of_scripts` shows it.

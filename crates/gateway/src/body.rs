@@ -117,7 +117,7 @@ impl RequestBody {
     }
 
     /// For a request that is refused: all of its body if that has been read, or else its start.
-    pub async fn opening(mut self) -> Bytes {
+    pub async fn opening(&mut self) -> Bytes {
         let more = async {
             while self.seen.len() < OPENING_BYTES
                 && let Some(Ok(frame)) = self.frame().await
@@ -126,7 +126,14 @@ impl RequestBody {
             }
         };
         let _ = timeout(OPENING_TIME, more).await;
-        std::mem::take(&mut self.seen)
+        self.seen.clone()
+    }
+
+    /// Frees all but the start of what has been read.
+    pub fn keep_only_opening(&mut self) {
+        if self.seen.len() > OPENING_BYTES {
+            self.seen = Bytes::copy_from_slice(&self.seen[..OPENING_BYTES]);
+        }
     }
 
     fn note_start(&mut self, piece: &Bytes) {

@@ -73,6 +73,23 @@ impl Watched {
     }
 }
 
+/// A request that may be a script, and that begins a stream. If it gets an HTTP error, the client hides that.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct UnreadScript {
+    pub(crate) closes: bool,
+}
+
+impl UnreadScript {
+    /// Goes by the client's own spelling, since the `opening` of a refused body may be only its start.
+    pub fn in_body(opening: &[u8]) -> Option<Self> {
+        let text = String::from_utf8_lossy(opening);
+        let is_batch = text.starts_with(r#"{"baton":null,"requests":[{"type":"batch""#);
+        // Only a script that leaves a transaction open keeps its stream.
+        let closes = !text.ends_with(r#"{"type":"get_autocommit"}]}"#);
+        (is_batch && !text.contains(r#""want_rows":true"#)).then_some(Self { closes })
+    }
+}
+
 /// The result of a batch whose first step fails.
 pub(crate) fn failed_at_once(steps: usize, error: SqlError) -> Output {
     let mut results = vec![None; steps];

@@ -7,7 +7,7 @@
 use crate::Ending;
 use crate::baton::{Batons, Stream};
 use crate::commands::Expansion;
-use crate::confined::{self, Shape, Watched};
+use crate::confined::{self, Shape, UnreadScript, Watched};
 use crate::cursor::Cursor;
 use crate::in_vain::InVain;
 use crate::mark::{Mark, drivers_sql, has_drivers_fields, is_drivers_batch, may_need_mark};
@@ -317,15 +317,20 @@ impl Exchange {
     /// or fails with `refusal` if the client shows that.
     pub fn confine(&mut self, request: &mut SqlRequest, refusal: Error) -> Result<Option<Results>> {
         let is_inside = self.stream.standing.names_transaction();
-        let (error, is_autocommit) = match self.shape(request) {
+        let shape = self.shape(request);
+        // It may be a script, whose failure the client would hide. So only a rollback ends a failed transaction.
+        if shape == Shape::Ending(Ending::Commit) {
+            self.watched = Some(Watched { steps: 1, has_failed: !is_inside });
+        }
+        let error = match shape {
             Shape::Other => return Err(refusal),
             // If this was a script, the next ones must not commit outside the transaction that it meant.
             Shape::Begin if !is_inside => {
                 self.watched = Some(Watched { steps: 1, has_failed: true });
                 self.is_refused_begin = true;
-                (refusal, false)
+                refusal
             }
-            Shape::Ending(Ending::Commit) if !is_inside => (confined::nothing_to_commit(), true),
+            Shape::Ending(Ending::Commit) if !is_inside => confined::nothing_to_commit(),
             Shape::Ending(Ending::Commit) if self.is_astray() && !self.sent.is_withheld => {
                 self.stream.standing.lose();
                 (*request, self.sent) =
@@ -338,7 +343,7 @@ impl Exchange {
             }
         };
         let batch = confined::failed_at_once(1, error.into());
-        Ok(Some(vec![Ok(batch), Ok(Output::Autocommit(is_autocommit))]))
+        Ok(Some(vec![Ok(batch), Ok(Output::Autocommit(false))]))
     }
 
     /// If the request is a script, has its failure reach the client's next `commit()`, and says so.
@@ -551,6 +556,16 @@ pub struct Reply {
     baton: Option<String>,
     /// Clients keep it for the life of a connection, so it never names another node or region.
     base_url: Option<String>,
+}
+
+impl Reply {
+    /// The client is told that it has a transaction, so that its `commit()` sends a `COMMIT`, which fails.
+    pub fn refusing(script: UnreadScript, error: Error) -> Self {
+        let answered = [None, None].into_iter().chain(script.closes.then_some(Some("close")));
+        let results = [confined::failed_at_once(1, error.into()), Output::Autocommit(false)];
+        let (answered, results) = (answered.collect(), results.map(Ok).into());
+        Self { endpoint: Endpoint::Pipeline, answered, results, baton: None, base_url: None }
+    }
 }
 
 impl Encode for Reply {

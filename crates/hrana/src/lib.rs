@@ -26,7 +26,7 @@ mod write;
 
 pub use alone::may_write_alone;
 pub use baton::Batons;
-pub use confined::is_pythons_replica;
+pub use confined::{UnreadScript, is_pythons_replica};
 pub use ending::Ending;
 pub use in_vain::{InVain, starts_with_any};
 pub use mark::Mark;

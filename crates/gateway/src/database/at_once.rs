@@ -49,8 +49,9 @@ impl Databases {
     ) -> Begun {
         let grant = self.authority.recall(headers.bearer(), recalled).transpose();
         let sql_bytes = if let Whole::Statements(it) = &body { it.sql_bytes() } else { 0 };
-        let is_light = body.bytes().max(sql_bytes) <= LIGHT_BYTES && !needs_python_gate(headers);
-        let Some(grant) = grant.filter(|grant| is_light || grant.is_err()) else {
+        let is_light = body.bytes().max(sql_bytes) <= LIGHT_BYTES;
+        let grant = grant.filter(|grant| is_light || grant.is_err());
+        let Some(grant) = grant.filter(|_| !needs_python_gate(headers)) else {
             return Begun::Later(self.post_later(KeptHead::new(path, headers), body));
         };
         let (mode, mut body) = (body.mode(), body);

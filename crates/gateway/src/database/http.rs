@@ -17,9 +17,11 @@ use bytes::Bytes;
 use tidewater_auth::Grant;
 use tidewater_catalog::{Forward, Tried};
 use tidewater_direct::Mode;
-use tidewater_hrana::http::{Endpoint, Exchange, is_in_transaction, parse, unread};
+use tidewater_hrana::http::{
+    Endpoint, Exchange, Reply as HranaReply, is_in_transaction, parse, unread,
+};
 use tidewater_hrana::{
-    Probe, TextGuard, is_python, is_pythons_replica, may_write_alone, refuse_stray,
+    Probe, TextGuard, UnreadScript, is_python, is_pythons_replica, may_write_alone, refuse_stray,
 };
 use tidewater_model::home::is_overloaded;
 use tidewater_model::memory::Claim;
@@ -83,20 +85,63 @@ pub(super) enum Next {
 }
 
 impl Databases {
-    pub async fn post(&self, path: &str, headers: &Headers<'_>, body: Posted<'_>) -> Result<Reply> {
+    pub async fn post(
+        &self,
+        path: &str,
+        headers: &Headers<'_>,
+        mut body: Posted<'_>,
+    ) -> Result<Reply> {
+        let error = match self.serve(path, headers, &mut body).await {
+            Err(error) if headers.client.is_some_and(is_python) => error,
+            outcome => return outcome,
+        };
+        let script = match &mut body {
+            Posted::Whole(Whole::Json(json)) => UnreadScript::in_body(json),
+            Posted::Whole(Whole::Statements(_)) => None,
+            Posted::Arriving(body) => UnreadScript::in_body(&Box::pin(body.opening()).await),
+        };
+        let Some(script) = script else { return Err(error) };
+        Box::pin(self.refuse_script(path, headers, script, error)).await
+    }
+
+    /// Python's `libsql` would hide this error. Where that client is allowed, programs use a cursor's scripts, which
+    /// raise it. A caller whose token is refused doesn't learn which kind of database this is.
+    async fn refuse_script(
+        &self,
+        path: &str,
+        headers: &Headers<'_>,
+        script: UnreadScript,
+        error: Error,
+    ) -> Result<Reply> {
+        let (target, _) = Target::parse(path, headers)?;
+        let rights =
+            self.authority.verify(headers.bearer()).and_then(|it| Rights::of(&it, &target));
+        if rights.is_ok() && matches!(self.python.refusal(&target.name).await, Ok(None)) {
+            return Err(error);
+        }
+        Ok(Reply::of_hrana(&target.name, Vec::new(), |_| Ok(HranaReply::refusing(script, error))))
+    }
+
+    async fn serve(
+        &self,
+        path: &str,
+        headers: &Headers<'_>,
+        body: &mut Posted<'_>,
+    ) -> Result<Reply> {
         let grant = self.authority.verify(headers.bearer());
         let mode = if let Posted::Whole(whole) = &body { whole.mode() } else { None };
         let mut call = Call::open(path, headers, grant.as_ref().map_err(Clone::clone), mode)?;
         let mut read = match body {
-            Posted::Whole(mut body) => match call.read(self, &mut body) {
+            Posted::Whole(body) => match call.read(self, body) {
                 Ok(read) => read,
-                Err(error) => return call.refuse_unread(self, &body, error),
+                Err(error) => return call.refuse_unread(self, body, error),
             },
-            Posted::Arriving(mut body) => {
-                let read = match Box::pin(call.read_arriving(self, &mut body)).await {
+            Posted::Arriving(body) => {
+                let read = match Box::pin(call.read_arriving(self, body)).await {
                     Ok(read) => read,
                     Err(error) => return Box::pin(call.refuse_arriving(self, body, error)).await,
                 };
+                body.keep_only_opening();
                 // The token may have been revoked by the time that its body has come.
                 self.authority.verify(headers.bearer())?;
                 read
@@ -218,7 +263,7 @@ impl Call {
     async fn refuse_arriving(
         &self,
         databases: &Databases,
-        body: RequestBody,
+        body: &mut RequestBody,
         error: Error,
     ) -> Result<Reply> {
         let json: Bytes = body.opening().await;
