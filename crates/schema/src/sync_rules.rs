@@ -319,7 +319,7 @@ mod tests {
         ] {
             let mut app = App::default();
             for (drop, rule) in [("", was), ("DROP TABLE t;", is)] {
-                let sql = format!("{drop} {table} PRAGMA sync = 't {rule}'").into();
+                let sql = format!("{drop} {table} PRAGMA sync = 't {rule}'");
                 let cluster_version = RESTATED_SINCE;
                 let migration = Migration { sql, cluster_version, ..Default::default() };
                 app.push(publish(&app, &migration).unwrap().into());

@@ -33,4 +33,6 @@ with cluster("--lakes", 1) as c:
         c.cli("db", "python-libsql", "acme", "--allow").check_returncode()
     said = run_python(PROGRAM, f"{c.url}/db/acme/")
     rows = c.rows("acme", "SELECT * FROM jobs")
-    finish(said != "saved" or len(rows) == 1, f"the program was told {said!r}, and the home has {rows}")
+    finish(
+        said != "saved" or len(rows) == 1, f"the program was told {said!r}, and the home has {rows}"
+    )
