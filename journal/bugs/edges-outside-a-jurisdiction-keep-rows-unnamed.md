@@ -22,3 +22,17 @@ runs, so that an evacuation's moves share them. Other moves cost nothing.
 
 **Tests.** `residency.rs` in the edge's scenarios, `homes/leak_region_keeps_the_rows_of_a_database_that_moved_into_a_jurisdiction` and
 `homes/leak_edge_outside_that_restarts_keeps_rows_in_its_log_unnamed`.
+
+## Three more ways
+
+**Found by** a later tester, a model. Edges outside kept a bound database's rows in their logs, and `status` passed, if they had been drained before it moved in, if their region had been
+evacuated before the jurisdiction was declared, or if they were the target of a move that the jurisdiction called off.
+
+**Cause.** Only an open replica purged, and only for a finished move. An edge that has left a group can't know where its databases go later.
+
+**Fix.** An edge that is outside any jurisdiction purges its log whenever it leaves a group, and whenever the jurisdictions change. A group notes each arrival that it drops, from cluster version 5,
+and purges for those as for a departure. An arrival doesn't record its source, so any dropped one counts.
+
+**Cost.** One round of checkpoints for each such event, and none in a cluster with no jurisdiction. `status` can't name these edges, as nobody knows whose rows they have. The purge takes seconds.
+
+**Tests.** `j3_the_target_of_a_move_that_was_called_off_is_purged_of_what_it_got` and `j3_an_edge_that_has_left_its_own_regions_group_purges_its_log_for_any_jurisdiction`.

@@ -192,6 +192,7 @@ impl Core {
         if self.env.config.jurisdictions != *jurisdictions {
             self.env.config.jurisdictions = jurisdictions.clone();
             self.groups.values_mut().for_each(|group| group.replica.departures.note_change());
+            self.purge_log_if_outside();
         }
     }
 

@@ -479,6 +479,11 @@ impl Replica {
         if let Some(arriving) = self.state.arriving.remove(&db) {
             self.state.trash.push(arriving.stored.file(db));
             self.pages.forget(arriving.stored.file(db));
+            let mut discarded =
+                self.state.discarded.take().map(Since::into_inner).unwrap_or_default();
+            discarded.insert(db, arriving.stored.born);
+            self.state.discarded = Since::new(self.state.cluster_version, discarded);
+            self.departures.note_change();
         }
     }
 }

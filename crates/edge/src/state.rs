@@ -57,6 +57,9 @@ pub struct State {
     /// Once it is true, a database with no [`Identity::floor`] needs none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub floors_are_set: Option<Since<4, bool>>,
+    /// The databases of which a part came and was dropped, each with the birth of the last such file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub discarded: Option<Since<5, BTreeMap<DbId, u64>>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

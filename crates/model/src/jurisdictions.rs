@@ -35,6 +35,11 @@ impl Jurisdictions {
         self.left_by(home, to).is_none()
     }
 
+    /// Whether some databases may not be held in this region.
+    pub fn exclude(&self, region: &str) -> bool {
+        self.0.iter().any(|(_, regions)| !regions.contains(region))
+    }
+
     pub fn check_allow(&self, home: &str, to: &str) -> Result<()> {
         let Some((name, regions)) = self.left_by(home, to) else { return Ok(()) };
         Err(Code::Conflict.error(format!(

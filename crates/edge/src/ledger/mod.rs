@@ -76,6 +76,7 @@ impl State {
         Self {
             databases: Default::default(),
             gone: Default::default(),
+            discarded: self.discarded.clone(),
             versions: Default::default(),
             whole_versions: Default::default(),
             region: self.region.clone(),

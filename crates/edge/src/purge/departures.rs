@@ -1,5 +1,5 @@
 //! Rids a replica's files and the log of databases that have moved into a jurisdiction which this edge
-//! is outside.
+//! is outside. So it does for the parts of a move that broke off, which may have come from one.
 //!
 //! The group's state remembers for ever where each database went. A mark holds a checksum of the
 //! departures that the last purge covered. So neither a restart nor a jurisdiction that is declared after
@@ -37,6 +37,7 @@ pub struct Departures {
 
 #[derive(Default)]
 struct Listed {
+    /// Zero if there are none.
     checksum: u32,
     targets: BTreeSet<GroupId>,
     /// Those whose records the lake has yet to confirm.
@@ -83,23 +84,26 @@ impl Replica {
 
     fn list_departures(&self, env: &Env) -> Listed {
         let (closed, mut listed) = (self.closed_targets(env), Listed::default());
-        if closed.is_empty() {
+        if !env.config.jurisdictions.exclude(&env.config.region) {
             return listed;
         }
+        let moved = self.state.gone.iter().filter_map(|(db, gone)| {
+            let Fate::MovedTo(route) = gone.fate else { return None };
+            listed.targets.insert(*closed.get(&self.state.route(route).group)?);
+            Some((*db, gone.epoch.0.to_le_bytes().to_vec()))
+        });
+        let discarded = self.state.discarded.iter().flat_map(|it| it.iter());
+        let discarded = discarded.map(|(db, born)| (*db, born.to_le_bytes().to_vec()));
         // A copy that replaces the replica has another generation, and may bring the rows again.
         let mut checksum = crc32fast::Hasher::new();
         checksum.update(&self.generation.to_le_bytes());
-        for (db, gone) in self.state.gone.iter() {
-            if let Fate::MovedTo(route) = gone.fate
-                && let Some(target) = closed.get(&self.state.route(route).group)
-            {
-                checksum.update(&db.0.to_le_bytes());
-                checksum.update(&gone.epoch.0.to_le_bytes());
-                listed.targets.insert(*target);
-                listed.buffered.extend((self.buffer.bytes_of(*db) > 0).then_some(*db));
-            }
+        for (db, occasion) in moved.chain(discarded) {
+            checksum.update(&db.0.to_le_bytes());
+            checksum.update(&occasion);
+            listed.checksum = checksum.clone().finalize().max(1);
+            listed.buffered.extend((self.buffer.bytes_of(db) > 0).then_some(db));
         }
-        Listed { checksum: checksum.finalize(), ..listed }
+        listed
     }
 }
 
@@ -114,7 +118,7 @@ impl Group {
         let it = &mut replica.departures;
         it.listed.buffered.retain(|db| replica.buffer.bytes_of(*db) > 0);
         match it.stage {
-            Stage::Idle if it.listed.targets.is_empty() => {}
+            Stage::Idle if it.listed.checksum == 0 => {}
             Stage::Idle if it.purged.is_none() => self.read_mark(env),
             Stage::Idle if it.purged == Some(it.listed.checksum) => {}
             Stage::Idle if it.listed.buffered.is_empty() && it.next_purge <= now => {

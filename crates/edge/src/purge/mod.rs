@@ -10,8 +10,9 @@
 //!
 //! Only its end is stored. A purge that a restart has cut short begins again.
 //!
-//! The log alone is also purged when the edge leaves a group of another region. One replica and the log
-//! are, after [departures] into a jurisdiction.
+//! The log alone is also purged when the edge leaves a group of another region. An edge that is outside a
+//! jurisdiction purges it when it leaves any group, and when it learns of that jurisdiction, since a database
+//! that it no longer holds may go there. One replica and the log are purged after [departures] into a jurisdiction.
 
 mod board;
 mod departures;
@@ -47,6 +48,8 @@ pub struct Purging {
     started_empty: bool,
     /// As in [`Residue`].
     logged: Vec<GroupId>,
+    /// Whether the log has been condemned for a jurisdiction, whatever it may have of that.
+    is_log_suspect: bool,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -68,8 +71,9 @@ impl Purging {
         let text = String::from_utf8_lossy(&bytes);
         let batch = text.split_once(' ').and_then(|(batch, _)| batch.parse().ok().map(SnapshotId));
         let finished = batch.filter(|batch| mark(*batch) == text).unwrap_or_default();
-        let (order, stage, logged) = Default::default();
-        Ok(Self { order, stage, board: Board::new(loops, finished), started_empty, logged })
+        let (order, stage, logged, is_log_suspect) = Default::default();
+        let board = Board::new(loops, finished);
+        Ok(Self { order, stage, board, started_empty, logged, is_log_suspect })
     }
 }
 
@@ -156,18 +160,25 @@ impl Core {
         // Its files go with it, but the log may still have the databases that it gave to a jurisdiction.
         let group = self.groups.get(&id);
         let abroad = group.map(|it| it.replica.closed_targets(&self.env)).unwrap_or_default();
-        if !abroad.is_empty() {
+        self.purging.logged.extend(abroad);
+        self.purge_log_if_outside();
+    }
+
+    pub(crate) fn purge_log_if_outside(&mut self) {
+        if self.env.config.jurisdictions.exclude(&self.env.config.region) {
             self.env.raft.condemn_log();
-            self.purging.logged.extend(abroad);
+            self.purging.is_log_suspect = true;
         }
     }
 
     pub(crate) fn tend_purge(&mut self) {
         if self.env.raft.is_log_purged() {
             self.purging.logged.clear();
+            self.purging.is_log_suspect = false;
         }
         self.groups.values_mut().for_each(|group| group.tend_departures(&mut self.env));
         let has_logged = !self.purging.logged.is_empty()
+            || self.purging.is_log_suspect
             || self.groups.values().any(|it| it.replica.departures.awaits_log());
         let (me, board) = (self.env.raft.loop_id(), &self.purging.board);
         board.show(me, |it| it.has_logged = has_logged);

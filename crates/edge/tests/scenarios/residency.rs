@@ -1,6 +1,7 @@
 //! An edge outside a jurisdiction gets none of its databases, and names and purges what it still has.
 
 use crate::fleet::*;
+use tidewater_formats::cluster::Spoken;
 use tidewater_model::home::{GroupCall, GroupReply, NodeCall, Refusal};
 use tidewater_model::jurisdictions::Jurisdictions;
 use tidewater_model::{Code, DbId, Epoch, GroupId, NodeId};
@@ -14,8 +15,12 @@ fn move_to_b() -> GroupCall {
 
 /// Tells the members of `A` that this group's region is a jurisdiction.
 fn bind(fleet: &mut Fleet, group: GroupId) {
+    tell_of_bound(fleet, &route(A).members, group);
+}
+
+fn tell_of_bound(fleet: &mut Fleet, nodes: &[NodeId], group: GroupId) {
     let bound = Jurisdictions([("eu".into(), [route(group).region].into())].into());
-    route(A).members.iter().for_each(|node| fleet.core(*node).set_jurisdictions(&bound));
+    nodes.iter().for_each(|node| fleet.core(*node).set_jurisdictions(&bound));
 }
 
 fn has_secret(disk: &dyn Disk, path: &str) -> bool {
@@ -103,4 +108,42 @@ fn j3_an_edge_that_restarts_still_names_the_group_that_it_has_left_in_its_log() 
     fleet.crash(guest);
     fleet.start(guest);
     assert_eq!(named(&mut fleet, guest), []);
+}
+
+#[test]
+fn j3_the_target_of_a_move_that_was_called_off_is_purged_of_what_it_got() {
+    let (mut fleet, targets) = (Fleet::new(), route(B).members);
+    fleet.call(B, GroupCall::Finalize(Spoken::BUILT.newest)).unwrap();
+    fleet.create(B, DbId(11));
+    fleet.fill(B, DbId(11), 400);
+    fleet.sql(A, DB, &format!("INSERT INTO t VALUES (1, '{SECRET}')"));
+    fleet.fill(A, DB, 4000);
+    fleet.wait(10.0);
+    fleet.send(A, move_to_b());
+    fleet.until("a part has come", |fleet| targets.iter().any(|it| keeps_rows(fleet, *it)));
+    route(A).members.iter().for_each(|node| fleet.crash(*node));
+    fleet.wait(90.0);
+    fleet.restart_group(B);
+    assert!(targets.iter().any(|node| keeps_rows(&fleet, *node)));
+
+    tell_of_bound(&mut fleet, &targets, A);
+    fleet.until("they are purged", |fleet| !targets.iter().any(|it| keeps_rows(fleet, *it)));
+}
+
+#[test]
+fn j3_an_edge_that_has_left_its_own_regions_group_purges_its_log_for_any_jurisdiction() {
+    for is_bound_first in [true, false] {
+        let (mut fleet, members) = (Fleet::new(), route(A).members);
+        let (leaver, guest) = (members[2], route(B).members[0]);
+        if is_bound_first {
+            bind(&mut fleet, B);
+            fleet.wait(5.0);
+        }
+        fleet.sql(A, DB, &format!("INSERT INTO t VALUES (1, '{SECRET}')"));
+        fleet.until("it has the row", |fleet| keeps_rows(fleet, leaver));
+        fleet.call(A, GroupCall::SetMembers(vec![members[0], members[1], guest], None)).unwrap();
+        fleet.wait(10.0);
+        bind(&mut fleet, B);
+        fleet.until("it is purged", |fleet| !keeps_rows(fleet, leaver));
+    }
 }
