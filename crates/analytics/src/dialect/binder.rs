@@ -5,7 +5,7 @@
 
 use super::overloads::{self, Body};
 use super::types::{Role, Type};
-use super::{Uses, advice, casts, sets, syntax, tags, totals};
+use super::{LocalTimes, Uses, advice, casts, sets, syntax, tags, totals};
 use crate::declared::Rules;
 use crate::mixed::Spelling;
 use datafusion::arrow::datatypes::DataType;
@@ -66,6 +66,7 @@ pub struct Binder {
     pub tags_parts: bool,
     /// Those of the query's snapshot.
     pub rules: Rules,
+    pub local_times: LocalTimes,
 }
 
 impl Binder {

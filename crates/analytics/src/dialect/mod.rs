@@ -15,6 +15,7 @@ mod casts;
 mod common;
 mod functions;
 mod kernel;
+mod local_times;
 mod offsets;
 mod overloads;
 mod recursion;
@@ -32,6 +33,7 @@ pub use casts::{implicit_cast, to_boolean, with_plain_results, written_cast};
 pub use functions::logic::{can_fail, never_fails};
 pub use functions::numerics::literal as number_literal;
 pub use functions::patterns::like_pattern;
+pub use local_times::LocalTimes;
 pub use recursion::{
     check_forgotten_booleans, check_recursion, roles_hold, without_roles_in_recursion,
 };

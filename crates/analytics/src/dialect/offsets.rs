@@ -2,13 +2,12 @@
 //! drop it, and the text that a row was written with would then not find that row.
 
 use super::binder::{Call, Value};
+use super::local_times::Clocks;
 use super::time;
 use super::types::Type;
 use crate::declared::Rules;
 use crate::subqueries::has_subquery;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, plan_err};
-use datafusion::logical_expr::Expr;
 
 impl Call<'_> {
     /// Turns the quoted times at the places that `take_times` into UTC, unless they stand beside constants alone.
@@ -23,7 +22,7 @@ impl Call<'_> {
         };
         if self.binder.rules == Rules::Values
             || !values.iter().any(is_of_rows)
-            || values.iter().any(is_local)
+            || self.is_beside_local_time(&values, &take_times)?
         {
             return Ok(values);
         }
@@ -44,12 +43,11 @@ impl Call<'_> {
         {
             return self.with_offsets(values, |_| true);
         }
-        if self.binder.rules == Rules::Revised && values.iter().any(is_local) {
+        let is_local = self.is_beside_local_time(&values, |_| true)?;
+        if self.binder.rules == Rules::Revised && is_local {
             return Ok(values);
         }
-        if let Some(text) =
-            values.iter().find_map(with_offset).filter(|_| values.iter().any(is_local))
-        {
+        if let Some(text) = values.iter().find_map(with_offset).filter(|_| is_local) {
             return refuse(text, "would shift a local time", "timestamp");
         }
         let heeded = |it: Value| match it.of == Type::Unknown && it.text().is_some() {
@@ -57,6 +55,25 @@ impl Call<'_> {
             false => Ok(it),
         };
         values.into_iter().map(heeded).collect()
+    }
+
+    /// Whether one of the values is a timestamp that `AT TIME ZONE` has taken out of UTC.
+    fn is_beside_local_time(
+        &self,
+        values: &[Value],
+        take_times: impl Fn(usize) -> bool,
+    ) -> Result<bool> {
+        let mut quoted = values.iter().enumerate().filter(|it| take_times(it.0));
+        let Some(text) = quoted.find_map(|it| with_offset(it.1)) else { return Ok(false) };
+        let times = values.iter().filter(|it| it.of == Type::Timestamp);
+        let clocks = times.map(|it| self.binder.local_times.clocks_of(&it.expr));
+        match clocks.fold(Clocks::default(), Clocks::with) {
+            Clocks { is_unsure: true, .. } => plan_err!(
+                "'{text}' stands beside a column that may hold local times or times in UTC: write \
+                 '{text}'::timestamp to drop its offset, or '{text}'::timestamptz to heed it"
+            ),
+            Clocks { is_local, .. } => Ok(is_local),
+        }
     }
 
     fn in_utc(&self, quoted: Value) -> Result<Value> {
@@ -68,14 +85,6 @@ impl Call<'_> {
 fn with_offset(value: &Value) -> Option<&str> {
     let text = value.text().filter(|_| value.of == Type::Unknown)?;
     time::parse::timestamp(text).is_ok_and(|(clock, instant)| clock != instant).then_some(text)
-}
-
-/// Whether it is a timestamp that `AT TIME ZONE` has taken out of UTC.
-fn is_local(value: &Value) -> bool {
-    let leaves_utc = |part: &Expr| {
-        Ok(matches!(part, Expr::ScalarFunction(it) if it.name() == "timezone(text, timestamptz)"))
-    };
-    value.of == Type::Timestamp && value.expr.exists(leaves_utc).unwrap_or(false)
 }
 
 fn refuse<T>(text: &str, harm: &str, cast: &str) -> Result<T> {

@@ -2,7 +2,7 @@
 
 use super::frames::bind_offsets;
 use super::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA, Statement};
-use crate::dialect::{self, Binder, Role, Uses};
+use crate::dialect::{self, Binder, LocalTimes, Role, Uses};
 use crate::errors::{for_user, from_lake};
 use crate::memory::claim_for_sql;
 use crate::tables::{Kind, LakeTable, Source, columns_of};
@@ -253,19 +253,31 @@ impl Planner {
         let mut query = query.clone();
         bind_offsets(&mut query, parameters.as_ref())?;
         let ControlFlow::Continue(()) = walk::visit_mut(&mut query, &mut optimizer::HiddenKey);
-        let session = match self.uses.clone() {
-            Some(uses) => Binder {
-                uses,
-                parameters,
-                carried_roles,
-                tags_parts,
-                rules: self.app.declarations.rules,
-            }
-            .added_to(self.session.clone()),
-            None => self.session.clone(),
+        let bound = async |query, local_times| {
+            let session = match self.uses.clone() {
+                Some(uses) => Binder {
+                    uses,
+                    parameters: parameters.clone(),
+                    carried_roles,
+                    tags_parts,
+                    rules: self.app.declarations.rules,
+                    local_times,
+                }
+                .added_to(self.session.clone()),
+                None => self.session.clone(),
+            };
+            let plan = dialect::plan_statement(session, query, self.uses.is_some()).await;
+            plan.map_err(|error| self.advise(for_user(error)))
         };
-        let plan = dialect::plan_statement(session, query, self.uses.is_some()).await;
-        let plan = plan.map_err(|error| self.advise(for_user(error)))?;
+        let has_zones = ["zone", "timezone"].iter().any(|it| self.statement.words.contains(it));
+        let again = has_zones.then(|| query.clone());
+        let mut plan = bound(query, LocalTimes::default()).await?;
+        if let Some(query) = again {
+            optimizer::check_growth(&plan, self.statement.words.tokens).map_err(for_user)?;
+            if let Some(local_times) = LocalTimes::in_plan(&plan) {
+                plan = bound(query, local_times).await?;
+            }
+        }
         let only_reads = SQLOptions::new()
             .with_allow_ddl(false)
             .with_allow_dml(false)

@@ -33,7 +33,7 @@ cases! {
     wrong_older_clients_edit_of_another_column_moves_a_converted_time_to_the_year_7382,
     wrong_postgres_transaction_gets_no_warning_of_a_stale_region,
     wrong_query_command_rounds_exact_decimals,
-    wrong_quoted_offset_is_shifted_beside_a_subquerys_local_time fails with "the local time found [[0]]",
+    wrong_quoted_offset_is_shifted_beside_a_subquerys_local_time,
     wrong_quoted_time_with_an_offset_is_shifted_beside_a_local_time,
     wrong_running_total_of_whole_cents_stops_fitting_its_decimal,
     wrong_scalar_subquery_takes_another_workspaces_row,
