@@ -6,12 +6,13 @@ use crate::pages::Store;
 use crate::tables::table_bytes;
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_engine::PAGE_BYTES;
 use tidewater_lake::Database;
 use tidewater_model::erasure::Erased;
-use tidewater_model::{DbId, Lsn, Result, Version, limits};
+use tidewater_model::{DbId, Error, Lsn, Result, Version, limits};
 
 const MOST_COPIES: usize = 4096;
 const DISK_BYTES: u64 = 2 * limits::DATABASE_BYTES;
@@ -24,6 +25,7 @@ type CopyKey = (DbId, Version, Lsn);
 
 pub struct Copies {
     memory_bytes: u64,
+    folder: PathBuf,
     contents: Mutex<Contents>,
 }
 
@@ -56,8 +58,8 @@ pub struct Cached<'a> {
 }
 
 impl Copies {
-    pub fn new(memory_bytes: u64) -> Self {
-        Self { memory_bytes, contents: Mutex::default() }
+    pub fn new(memory_bytes: u64, folder: PathBuf) -> Self {
+        Self { memory_bytes, folder, contents: Mutex::default() }
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -93,6 +95,8 @@ impl Copies {
             entry.last_used.elapsed() >= idle
         };
         self.drop_if(is_idle);
+        // Others may have filled the disk since.
+        self.evict(None, self.free_disk_bytes());
     }
 
     pub fn drop_those_of(&self, erased: &Erased) {
@@ -109,8 +113,7 @@ impl Copies {
 
     /// Notes a copy's new size, and evicts the others that were used longest ago.
     fn resize(&self, key: CopyKey, copy: Option<&Copy>) {
-        let mut contents = self.contents.lock();
-        if let Some(entry) = contents.entries.get_mut(&key) {
+        if let Some(entry) = self.contents.lock().entries.get_mut(&key) {
             let slots = copy.iter().flat_map(|copy| &copy.tables);
             let schema = slots.map(|slot| table_bytes(&slot.table) as u64).sum::<u64>();
             let schema = schema + copy.map_or(0, |copy| copy.partials.bytes() as u64);
@@ -122,19 +125,45 @@ impl Copies {
                 None => (0, 0),
             };
         }
+        let is_on_disk = copy.is_some_and(|it| matches!(it.store, Store::Disk(..)));
+        self.evict(Some(key), if is_on_disk { self.free_disk_bytes() } else { DISK_BYTES });
+    }
+
+    fn free_disk_bytes(&self) -> u64 {
+        rustix::fs::statvfs(&self.folder).map_or(0, |it| it.f_bavail * it.f_frsize)
+    }
+
+    /// Evicts every copy that is on the disk, and says whether there was one.
+    fn clear_disk(&self, kept: CopyKey) -> bool {
+        let mut has_dropped = false;
+        self.drop_if(|key, entry| {
+            let is_dropped = *key != kept && entry.disk_bytes > 0;
+            has_dropped |= is_dropped;
+            is_dropped
+        });
+        has_dropped
+    }
+
+    /// Copies take no more of the disk than they leave free.
+    fn evict(&self, kept: Option<CopyKey>, free_disk_bytes: u64) {
+        let mut contents = self.contents.lock();
+        let on_disk = contents.entries.values().map(|entry| entry.disk_bytes).sum();
+        let disk_bytes = DISK_BYTES.min(free_disk_bytes.midpoint(on_disk));
         loop {
             let total =
                 |size: fn(&CacheEntry) -> u64| contents.entries.values().map(size).sum::<u64>();
             let too_many = contents.entries.len() > MOST_COPIES;
             let memory_full = total(|entry| entry.memory_bytes) > self.memory_bytes;
-            let disk_full = total(|entry| entry.disk_bytes) > DISK_BYTES;
+            let disk_full = total(|entry| entry.disk_bytes) > disk_bytes;
             let helps = |entry: &CacheEntry| {
                 too_many
                     || (memory_full && entry.memory_bytes > entry.disk_bytes / 16)
                     || (disk_full && entry.disk_bytes > 0)
             };
-            let others =
-                contents.entries.iter().filter(|(other, entry)| **other != key && helps(entry));
+            let others = contents
+                .entries
+                .iter()
+                .filter(|(other, entry)| Some(**other) != kept && helps(entry));
             let Some((&oldest, _)) = others.min_by_key(|(_, entry)| entry.last_used) else {
                 return contents.report();
             };
@@ -170,12 +199,12 @@ impl Cached<'_> {
     }
 
     /// For a change that loads no large table whole. A copy that it fails on is thrown away.
-    pub fn change_a_little<T>(&self, change: impl FnOnce(&mut Copy) -> Result<T>) -> Result<T> {
+    pub fn change_a_little<T>(&self, change: impl FnMut(&mut Copy) -> Result<T>) -> Result<T> {
         Ok(self.locked(change)?.1)
     }
 
     /// For any other, it is worth starting from a large earlier copy, though its file must be copied.
-    pub fn change<T>(&self, change: impl FnOnce(&mut Copy) -> Result<T>) -> Result<T> {
+    pub fn change<T>(&self, mut change: impl FnMut(&mut Copy) -> Result<T>) -> Result<T> {
         self.change_a_little(|copy| {
             if self.key.1 == self.database.version
                 && matches!(copy.store, Store::Memory(_))
@@ -188,18 +217,24 @@ impl Cached<'_> {
         })
     }
 
+    /// If the disk is full, the other copies make room, and the change is made again on a new copy.
     fn locked<T>(
         &self,
-        change: impl FnOnce(&mut Copy) -> Result<T>,
+        mut change: impl FnMut(&mut Copy) -> Result<T>,
     ) -> Result<(RwLockWriteGuard<'_, Option<Copy>>, T)> {
         let mut place = self.copy.write();
-        let sound = place.take().filter(|copy| !copy.store.is_damaged());
-        let changed = sound.map_or_else(|| self.build(), Ok).and_then(|mut copy| {
+        let mut attempt = || {
+            let sound = place.take().filter(|copy| !copy.store.is_damaged());
+            let mut copy = sound.map_or_else(|| self.build(), Ok)?;
             copy.read_at(&self.database);
             let result = change(&mut copy)?;
             *place = Some(copy);
             Ok(result)
-        });
+        };
+        let mut changed = attempt();
+        if changed.as_ref().is_err_and(is_full_disk) && self.shared.copies.clear_disk(self.key) {
+            changed = attempt();
+        }
         self.shared.copies.resize(self.key, place.as_ref());
         Ok((place, changed?))
     }
@@ -214,4 +249,9 @@ impl Cached<'_> {
             None => Copy::new(shared, self.database.clone()),
         }
     }
+}
+
+/// Such an error has passed through the engine, and only its text is left of its cause.
+fn is_full_disk(error: &Error) -> bool {
+    error.message.contains(&std::io::Error::from(rustix::io::Errno::NOSPC).to_string())
 }

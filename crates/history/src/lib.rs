@@ -108,7 +108,7 @@ pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History
         control,
         engine: Engine::new(),
         apps: apps::Apps::new(cache_bytes / 8),
-        copies: cache::Copies::new(cache_bytes / 2),
+        copies: cache::Copies::new(cache_bytes / 2, folder.clone()),
         deletions: find::Deletions::default(),
         unread: Default::default(),
         imports: routes::Imports::default(),
