@@ -1,8 +1,9 @@
-//! Lets queries with large joins start in the order of their arrival, as the node has memory for them.
+//! Lets queries with large joins or views start in the order of their arrival, as the node has memory for them.
 //!
 //! A grant is only a guess, and [`QueryMemory`] keeps the limit. So a query that has waited long starts without one.
 
 use crate::memory::QueryMemory;
+use crate::runs::used_bytes;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
@@ -13,12 +14,13 @@ const SMALL_DIVISOR: u32 = 64;
 const SHARES: u32 = 1 << 16;
 /// The first in line looks this often whether the others use less than they were granted.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
-/// How long it waits at most. The others may have clients that have stopped reading.
+/// How long a query waits at most, from its arrival or from the last grant, if that is later.
 const PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Admission {
     memory: Arc<QueryMemory>,
-    line: Mutex<()>,
+    /// The first in line has it. It holds the time of the last grant.
+    line: Mutex<Instant>,
     shares: Semaphore,
 }
 
@@ -26,7 +28,7 @@ pub type Grant<'a> = Option<SemaphorePermit<'a>>;
 
 impl Admission {
     pub fn new(memory: Arc<QueryMemory>) -> Self {
-        Self { memory, line: Mutex::default(), shares: Semaphore::new(SHARES as usize) }
+        Self { memory, line: Instant::now().into(), shares: Semaphore::new(SHARES as usize) }
     }
 
     fn shares_of(&self, bytes: u64) -> u32 {
@@ -49,14 +51,16 @@ impl Admission {
 
     async fn wait_for(&self, shares: u32) -> Grant<'_> {
         let asked = Instant::now();
-        let _first = self.line.lock().await;
+        let mut last_grant = self.line.lock().await;
         let mut granted = std::pin::pin!(self.shares.acquire_many(shares));
-        let give_up = Instant::now() + PATIENCE;
+        let give_up = asked.max(*last_grant) + PATIENCE;
         let grant = loop {
-            if let Ok(grant) = tokio::time::timeout(LOOK_EVERY, &mut granted).await {
+            let look = give_up.min(Instant::now() + LOOK_EVERY);
+            if let Ok(grant) = tokio::time::timeout_at(look, &mut granted).await {
+                *last_grant = Instant::now();
                 break grant.ok();
             }
-            let used = self.shares_of(self.memory.used_bytes() as u64);
+            let used = self.shares_of(used_bytes(&self.memory) as u64);
             if used + shares <= SHARES * 3 / 4 || Instant::now() >= give_up {
                 break None;
             }
@@ -84,6 +88,14 @@ mod tests {
         let began = Instant::now();
         assert!(alone.await.is_none());
         assert!(later.await.is_some());
+        assert_eq!(began.elapsed(), PATIENCE);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_waits_of_a_line_that_stands_still_do_not_add_up() {
+        let admission = Admission::new(Arc::new(QueryMemory::new(1000)));
+        let (_held, began) = (admission.admit_alone().await, Instant::now());
+        futures::future::join_all([(); 30].map(|()| admission.admit(400))).await;
         assert_eq!(began.elapsed(), PATIENCE);
     }
 }

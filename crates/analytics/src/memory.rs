@@ -7,11 +7,8 @@
 //! Once that is short and queries are its heaviest user, they spill sooner.
 
 use crate::errors::too_large;
-use datafusion::common::{DataFusionError, Result, resources_datafusion_err};
-use datafusion::execution::memory_pool::*;
+use datafusion::common::{DataFusionError, Result, resources_err};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use std::fmt;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tidewater_model::memory::{Claim, MEMORY};
 
 /// No database can have this name.
@@ -21,86 +18,84 @@ const TEXT: &str = "the text that a function makes";
 #[derive(Debug)]
 pub struct QueryMemory {
     bytes: usize,
-    spillers: AtomicUsize,
-    all: GreedyMemoryPool,
-    spillable: FairSpillPool,
-    claim: Mutex<Claim>,
+    held: Mutex<(Usage, Claim)>,
+}
+
+/// What some operators have reserved, and how many of them can spill.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub bytes: usize,
+    pub spillers: usize,
+}
+
+impl Usage {
+    pub fn plus(self, more: Self) -> Self {
+        Self {
+            bytes: self.bytes.saturating_add(more.bytes),
+            spillers: self.spillers + more.spillers,
+        }
+    }
+
+    pub fn minus(self, less: Self) -> Self {
+        Self { bytes: self.bytes - less.bytes, spillers: self.spillers - less.spillers }
+    }
 }
 
 impl QueryMemory {
     pub fn new(bytes: usize) -> Self {
-        let (all, spillable) = (GreedyMemoryPool::new(bytes), FairSpillPool::new(bytes / 2));
-        Self { bytes, spillers: 0.into(), all, spillable, claim: MEMORY.claim(USER).into() }
+        Self { bytes, held: (Usage::default(), MEMORY.claim(USER)).into() }
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    pub fn used_bytes(&self) -> usize {
-        self.reserved()
+    pub fn usage(&self) -> Usage {
+        self.held.lock().0
     }
 
-    /// Whether it has room for this much in all, and for this much in shares of those that can spill.
-    pub fn could_hold(&self, bytes: usize, shares: usize) -> bool {
-        bytes <= self.bytes && shares <= self.bytes / 2
+    /// Whether it has room for all this, with such a share for each operator that can spill.
+    pub fn could_hold(&self, all: Usage, share: usize) -> bool {
+        all.bytes <= self.bytes && share.saturating_mul(all.spillers) <= self.bytes / 2
     }
 
     pub fn is_nearly_unused(&self) -> bool {
-        self.spillers.load(Relaxed) == 0
-            && self.reserved() <= self.bytes / 8
-            && !GROWING.is_locked()
+        self.is_nearly_unused_beside(Usage::default()) && !GROWING.is_locked()
     }
 
-    fn share_of(&self, consumer: &MemoryConsumer) -> Option<&FairSpillPool> {
-        consumer.can_spill().then_some(&self.spillable)
-    }
-}
-
-impl MemoryPool for QueryMemory {
-    fn name(&self) -> &str {
-        "lake.query_memory"
+    pub fn is_nearly_unused_beside(&self, own: Usage) -> bool {
+        let others = self.usage().minus(own);
+        others.spillers == 0 && others.bytes <= self.bytes / 8
     }
 
-    fn register(&self, consumer: &MemoryConsumer) {
-        self.share_of(consumer).inspect(|share| share.register(consumer));
-        self.spillers.fetch_add(consumer.can_spill().into(), Relaxed);
+    pub fn grow(&self, more: Usage) {
+        self.change(|usage| usage.plus(more));
     }
 
-    fn unregister(&self, consumer: &MemoryConsumer) {
-        self.share_of(consumer).inspect(|share| share.unregister(consumer));
-        self.spillers.fetch_sub(consumer.can_spill().into(), Relaxed);
+    pub fn shrink(&self, less: Usage) {
+        self.change(|usage| usage.minus(less));
     }
 
-    fn grow(&self, held: &MemoryReservation, bytes: usize) {
-        self.share_of(held.consumer()).inspect(|share| share.grow(held, bytes));
-        self.all.grow(held, bytes);
-        self.claim.lock().insist(self.all.reserved());
+    fn change(&self, change: impl FnOnce(Usage) -> Usage) {
+        let (usage, claim) = &mut *self.held.lock();
+        *usage = change(*usage);
+        if usage.bytes != claim.bytes() {
+            claim.insist(usage.bytes);
+        }
     }
 
-    fn shrink(&self, held: &MemoryReservation, bytes: usize) {
-        self.share_of(held.consumer()).inspect(|share| share.shrink(held, bytes));
-        self.all.shrink(held, bytes);
-        self.claim.lock().insist(self.all.reserved());
-    }
-
-    fn try_grow(&self, held: &MemoryReservation, bytes: usize) -> Result<()> {
-        self.all.try_grow(held, bytes)?;
-        let shared = self.share_of(held.consumer()).map(|share| share.try_grow(held, bytes));
-        shared.unwrap_or(Ok(())).inspect_err(|_| self.all.shrink(held, bytes))?;
-        let claimed = self.claim.lock().resize(self.all.reserved());
-        claimed.map_err(|_| {
-            self.shrink(held, bytes);
-            resources_datafusion_err!("reads of the past and replies have some of it")
-        })
-    }
-
-    fn reserved(&self) -> usize {
-        self.all.reserved()
-    }
-
-    fn memory_limit(&self) -> MemoryLimit {
-        self.all.memory_limit()
+    /// `share` is all that the operator would then have, or zero if it can't spill.
+    pub fn try_grow(&self, operator: &str, bytes: usize, share: usize) -> Result<()> {
+        let (usage, claim) = &mut *self.held.lock();
+        let wanted = usage.plus(Usage { bytes, spillers: 0 });
+        if !self.could_hold(wanted, share) {
+            return resources_err!("{operator} found no room for {bytes} more bytes");
+        }
+        if claim.resize(wanted.bytes).is_err() {
+            return resources_err!("reads of the past and replies have some of it");
+        }
+        *usage = wanted;
+        Ok(())
     }
 }
 
@@ -123,6 +118,11 @@ pub fn claim_bytes(bytes: usize) -> tidewater_model::Result<Claim> {
 /// Shared by the functions that hold a claim. One that found no room beside them has it alone.
 static GROWING: RwLock<()> = RwLock::new(());
 
+pub fn text_refused() -> DataFusionError {
+    DataFusionError::ResourcesExhausted(TEXT.into())
+}
+
+/// What [`text_refused`] becomes for a user.
 pub fn text_too_large() -> tidewater_model::Error {
     too_large(TEXT)
 }
@@ -165,12 +165,6 @@ impl Growing {
         }
         let claimed = claim.resize(bytes.next_multiple_of(Self::STEP));
         self.was_refused = claimed.is_err();
-        claimed.map_err(|_| DataFusionError::ResourcesExhausted(TEXT.into()))
-    }
-}
-
-impl fmt::Display for QueryMemory {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.all.fmt(f)
+        claimed.map_err(|_| text_refused())
     }
 }

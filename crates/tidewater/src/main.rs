@@ -17,7 +17,7 @@ use clap::{CommandFactory, Parser};
 use std::process::ExitCode;
 
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: memory::Measured = memory::Measured;
 
 /// SQLite databases at the edge, with their whole history in one lake.
 #[derive(Parser)]

@@ -4,12 +4,12 @@ use super::{Batches, Computed, name_of};
 use crate::errors::{crashed, for_user};
 use crate::mixed;
 use crate::tables::{Reader, Slice, compacted_away};
+use datafusion::common::runtime::JoinSet;
 use futures::TryStreamExt;
 use std::collections::BTreeSet;
 use tidewater_lake::layout::Shred;
 use tidewater_lake::{Scan, is_wide};
 use tidewater_model::{ColumnId, Result};
-use tokio::task::JoinSet;
 
 /// How often it starts again, because compaction took a file.
 const ATTEMPTS: usize = 4;

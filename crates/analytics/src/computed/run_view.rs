@@ -7,6 +7,7 @@ use crate::mixed::MixedBuilder;
 use crate::tables::{Namesakes, Reader, stored};
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, StringViewBuilder};
 use datafusion::arrow::datatypes::UInt64Type;
+use datafusion::common::runtime::SpawnedTask;
 use datafusion::common::{DataFusionError, Result};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -30,7 +31,7 @@ impl ViewQuery {
     pub fn rows(self: Arc<Self>, reader: Reader, scan: Scan, namesakes: Namesakes) -> Batches {
         let started = async move {
             let (sender, mut batches) = mpsc::channel(2);
-            let running = tokio::task::spawn_blocking(move || {
+            let running = SpawnedTask::spawn_blocking(move || {
                 let mut subject = format!("the view {}", self.name);
                 self.run(&reader, &scan, &namesakes, sender, &mut subject)
                     .map_err(|it| it.of(&subject))

@@ -2,7 +2,7 @@
 
 use super::time::interval::Span;
 use super::types::{FREE_NUMERIC, FREE_SCALE, Type};
-use crate::memory::Growing;
+use crate::memory::{Growing, text_refused};
 use bigdecimal::{BigDecimal, RoundingMode};
 use datafusion::arrow::array::*;
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
@@ -57,7 +57,7 @@ impl Batch {
             Ok(value) => {
                 bytes += value.as_ref().map_or(0, T::bytes);
                 if bytes > MAX_BATCH_BYTES {
-                    failure = Some(exec_err!("a function made over 1 GiB of text at once"));
+                    failure = Some(Err(text_refused()));
                 } else if let Err(error) = memory.cover(bytes) {
                     failure = Some(Err(error));
                 }
@@ -231,6 +231,12 @@ pub mod held {
             let mut lists = ListBuilder::new(StringViewBuilder::new());
             lists.extend(values);
             Ok(Arc::new(lists.finish()))
+        }
+
+        /// Each item has a view, and the vector of views grows by doubling.
+        fn bytes(items: &Self::Out) -> usize {
+            let texts: usize = items.iter().flatten().map(String::len).sum();
+            texts + 2 * size_of::<u128>() * items.len()
         }
     }
 }

@@ -64,10 +64,9 @@ pub async fn read(
             if let Some(appendix) = appendix.filter(|_| range.end > file.bytes) {
                 let [start, end] = [range.start, range.end].map(|it| it.saturating_sub(file.bytes));
                 let part = start as usize..end as usize;
-                rest =
-                    Some(Ok(catalog.appendix_bytes(shard, file, appendix, &index, part).await?));
+                rest = Some(catalog.appendix_bytes((shard, file), appendix, &index, part).await?);
             }
-            (size, range, Body::from_stream(bytes.chain(stream::iter(rest))))
+            (size, range, Body::from_stream(bytes.chain(stream::iter(rest).flatten())))
         }
         None => {
             let object = match super::sweep::has_rows(&file) {

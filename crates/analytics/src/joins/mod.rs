@@ -13,6 +13,7 @@ mod spilling;
 
 pub use by_database::ByDatabase;
 
+use crate::tables::LakeScan;
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
@@ -22,13 +23,15 @@ use estimate::Estimate;
 use std::sync::Arc;
 use tidewater_model::planted::planted;
 
-/// About how much memory a plan's joins hold, which they can't spill.
+/// About how much memory a plan's joins and views hold, which they can't spill.
 pub fn held_bytes(plan: &Arc<dyn ExecutionPlan>) -> u64 {
     let own = if let Some(part) = plan.downcast_ref::<ByDatabase>() {
         part.partition_bytes() * part.partitions() as u64
     } else if let Some(HashJoinExec { left, .. }) = plan.downcast_ref() {
         let row_bytes = by_database::BYTES_A_VALUE * left.schema().fields().len() as u64;
         Estimate::of(left).map_or(0, |it| (it.rows as u64).saturating_mul(row_bytes))
+    } else if let Some(scan) = plan.downcast_ref::<LakeScan>() {
+        scan.spec.view_bytes()
     } else {
         0
     };

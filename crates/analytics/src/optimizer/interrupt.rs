@@ -5,6 +5,7 @@
 //! either, so a function that takes long for each row asks too.
 
 use crate::errors::crashed;
+use crate::runs::Account;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
 use datafusion::common::tree_node::Transformed;
@@ -36,20 +37,34 @@ pub async fn interruptibly<T: Send + 'static>(
 pub fn while_wanted<T>(
     work: impl Future<Output = T>,
 ) -> (impl Future<Output = Option<T>>, DropGuard) {
-    // Only the first call sets it.
-    _ = set_join_set_tracer(&HandingDown);
     let given_up = CancellationToken::new();
-    let work = GIVEN_UP.scope(given_up.clone(), work);
-    (given_up.clone().run_until_cancelled_owned(work), given_up.drop_guard())
+    (until_given_up(given_up.clone(), work), given_up.drop_guard())
 }
 
+pub fn until_given_up<T>(
+    given_up: CancellationToken,
+    work: impl Future<Output = T>,
+) -> impl Future<Output = Option<T>> {
+    // Only the first call sets it.
+    _ = set_join_set_tracer(&HandingDown);
+    given_up.clone().run_until_cancelled_owned(GIVEN_UP.scope(given_up, work))
+}
+
+/// For a part that can be given up by itself, and is also given up with the whole.
+pub fn part_of_current_work() -> CancellationToken {
+    GIVEN_UP.try_with(CancellationToken::child_token).unwrap_or_default()
+}
+
+/// Gives a task's token and its account for memory to the tasks that it starts.
 struct HandingDown;
 type Erased = Box<dyn Any + Send>;
 
 impl JoinSetTracer for HandingDown {
     fn trace_future(&self, task: BoxFuture<'static, Erased>) -> BoxFuture<'static, Erased> {
         match GIVEN_UP.try_with(Clone::clone) {
-            Ok(given_up) => Box::pin(GIVEN_UP.scope(given_up, task)),
+            Ok(given_up) => {
+                Box::pin(GIVEN_UP.scope(given_up, Account::current().charge_each_poll(task)))
+            }
             Err(_) => task,
         }
     }
@@ -58,7 +73,8 @@ impl JoinSetTracer for HandingDown {
         &self,
         task: Box<dyn FnOnce() -> Erased + Send>,
     ) -> Box<dyn FnOnce() -> Erased + Send> {
-        task
+        let account = Account::current();
+        Box::new(move || account.charge(task))
     }
 }
 

@@ -23,7 +23,7 @@ impl PhysicalOptimizerRule for LongLimits {
         plan: Arc<dyn ExecutionPlan>,
         config: &ConfigOptions,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        if config.execution.sort_spill_reservation_bytes > crate::engine::FRUGAL_MERGE_BYTES {
+        if config.execution.sort_spill_reservation_bytes > crate::producer::FRUGAL_MERGE_BYTES {
             return Ok(plan);
         }
         plan.transform_up(|node| {

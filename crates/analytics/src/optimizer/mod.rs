@@ -35,7 +35,9 @@ pub use grouping::resolve_grouping;
 pub use growth::check_growth;
 pub use held::{held, is_held, released};
 pub use in_parts::InParts;
-pub use interrupt::{check_wanted, interruptibly, while_wanted};
+pub use interrupt::{
+    check_wanted, interruptibly, part_of_current_work, until_given_up, while_wanted,
+};
 pub use lists::{function, guard_lists};
 pub use loops::{LeftSide, let_loops_spill, loop_too_large};
 pub use pause::Pause;

@@ -4,6 +4,7 @@
 //! give each row a list of its own, and no operator counts that memory. Nor does any stop them once their
 //! query is cancelled, which also goes for a moving `median` or `DISTINCT` sum, and for `IGNORE NULLS`.
 
+use super::lean::lean;
 use super::moving::Moving;
 use super::windows::is_whole;
 use crate::optimizer::{cancellable, check_wanted};
@@ -55,12 +56,24 @@ pub fn settle_lists(plan: LogicalPlan, pool: &Arc<dyn MemoryPool>) -> Result<Log
                 Expr::AggregateFunction(call)
                     if has_several_orders && is_list(call.func.name()) =>
                 {
-                    call.func = List::of(call.func.clone(), None).into();
+                    call.func = lean(List::of(call.func.clone(), None).into());
+                }
+                Expr::AggregateFunction(call)
+                    if keeps_values(call.func.name(), call.params.distinct) =>
+                {
+                    call.func = lean(call.func.clone());
                 }
                 Expr::WindowFunction(call) if keeps_its_frame(call) => {
                     let results = Results::new(&call.params.window_frame, pool);
                     if let WindowFunctionDefinition::AggregateUDF(function) = &mut call.fun {
                         *function = List::of(function.clone(), Some(results.into())).into();
+                    }
+                }
+                Expr::WindowFunction(call)
+                    if call.params.distinct && call.fun.name() == "count" =>
+                {
+                    if let WindowFunctionDefinition::AggregateUDF(function) = &mut call.fun {
+                        *function = lean(function.clone());
                     }
                 }
                 Expr::WindowFunction(call) if call.params.null_treatment.is_some() => {
@@ -74,6 +87,10 @@ pub fn settle_lists(plan: LogicalPlan, pool: &Arc<dyn MemoryPool>) -> Result<Log
         })
     };
     plan.transform_up_with_subqueries(settle).data()
+}
+
+fn keeps_values(function: &str, is_distinct: bool) -> bool {
+    is_list(function) || function == "nth_value" || (is_distinct && function == "count")
 }
 
 fn keeps_its_frame(call: &expr::WindowFunction) -> bool {
@@ -239,7 +256,8 @@ impl Accumulator for Counted {
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
         check_wanted()?;
-        let list = self.inner.evaluate()?;
+        // It may be a slice of a whole batch, whose size it would report.
+        let list = self.inner.evaluate()?.compacted();
         self.results.count(&list, self.rows).map(|()| list)
     }
 

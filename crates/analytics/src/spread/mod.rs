@@ -4,11 +4,14 @@
 //! same shards go to the same nodes each time, which keeps their caches useful. Nothing here
 //! recovers from a lost worker: its streams fail, and the engine runs the query again.
 
+mod parts;
 mod tasks;
 mod tunnel;
 
 use crate::joins::ByDatabase;
-use crate::repeatable::{counts_its_results, sorts_its_values};
+use crate::memory::QueryMemory;
+use crate::repeatable::{counts_its_results, lean_functions, sorts_its_values};
+use crate::runs::Run;
 use crate::sql;
 use crate::tables::{LakeScan, Reader, Slice};
 use async_trait::async_trait;
@@ -23,6 +26,7 @@ use datafusion_distributed::*;
 use futures::future::join_all;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use parts::{Part, Parts};
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
@@ -32,6 +36,7 @@ use tidewater_model::config::Role;
 use tidewater_net::Net;
 use tokio::runtime::Handle;
 use tonic::transport::{Channel, Endpoint, Server};
+use tower::ServiceExt;
 use tunnel::Tunnels;
 use url::Url;
 
@@ -46,35 +51,46 @@ pub struct Workers {
     reader: Reader,
     local: Worker,
     channels: Channels,
+    parts: Parts,
 }
 
 impl Workers {
     /// Serves other nodes' queries on `threads`. Call it on the node's own runtime.
-    pub fn start(net: Net, reader: Reader, session: &SessionState, threads: &Handle) -> Self {
+    pub fn start(
+        net: Net,
+        reader: Reader,
+        (session, memory): (&SessionState, Arc<QueryMemory>),
+        threads: &Handle,
+    ) -> Self {
         let (tunnels, accepted) = Tunnels::start(net.clone());
         let channels = Channels { tunnels, open: Arc::default() };
-        let parts = (ScanCodec(reader.clone()), channels.clone());
+        let parts = Parts::new(memory, session.runtime_env().clone());
+        let shared = (ScanCodec(reader.clone()), channels.clone(), parts.clone());
         let worker = Worker::from_session_builder(move |query: WorkerQueryContext| {
-            let builder = sql::with_functions(query.builder)
-                .with_distributed_user_codec(parts.0.clone())
-                .with_distributed_channel_resolver(parts.1.clone());
-            std::future::ready(Ok(builder.build()))
+            let mut builder = sql::with_functions(query.builder)
+                .with_distributed_user_codec(shared.0.clone())
+                .with_distributed_channel_resolver(shared.1.clone());
+            builder.aggregate_functions().get_or_insert_default().extend(lean_functions());
+            std::future::ready(shared.2.session(builder, &query.headers).map(|it| it.build()))
         });
         let local = worker.with_runtime_env(session.runtime_env().clone());
-        let mut server = Server::builder()
+        let server = Server::builder()
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-        let service = server.add_service(local.clone().into_worker_server());
-        threads.spawn(service.serve_with_incoming(accepted));
-        Self { net, reader, local, channels }
+        let (service, receiver) = (local.clone().into_worker_server(), parts.clone());
+        let service = service.map_request(move |request| receiver.receive(request));
+        threads.spawn(server.serve_with_incoming(service, accepted));
+        Self { net, reader, local, channels, parts }
     }
 
-    /// A session that would spread the query whose plan for one node is `plan`, if that pays.
+    /// A session that would spread a run of the query whose plan for one node is `plan`, if that pays.
+    /// The part must be kept until the run is over.
     pub async fn spread(
         &self,
         plan: &Arc<dyn ExecutionPlan>,
         session: &SessionState,
-    ) -> Option<SessionState> {
+        run: &Arc<Run>,
+    ) -> Option<(SessionState, Arc<Part>)> {
         if scanned_rows(plan)? < LEAST_ROWS_TO_SPREAD {
             return None;
         }
@@ -87,6 +103,7 @@ impl Workers {
         // With one partition, DataFusion plans no partial aggregates and no shuffles.
         let partitions = &mut session.config_mut().options_mut().execution.target_partitions;
         *partitions = (*partitions).max(2);
+        let (part, headers) = self.parts.coordinate(run.clone(), session.config().batch_size());
         let builder = SessionStateBuilder::new_from_existing(session)
             .with_distributed_worker_resolver(Urls(urls.clone()))
             .with_distributed_route_tasks_handler(Urls(urls))
@@ -99,7 +116,7 @@ impl Workers {
             .with_distributed_scale_up_leaf_node_handler(tasks::split)
             .with_distributed_planner()
             .with_distributed_metrics_collection(false);
-        Some(builder.ok()?.build())
+        Some((builder.ok()?.with_distributed_passthrough_headers(headers).ok()?.build(), part))
     }
 
     async fn live_nodes(&self) -> Vec<NodeId> {

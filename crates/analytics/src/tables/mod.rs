@@ -16,6 +16,7 @@ mod slices;
 mod steps;
 mod twice_spelled;
 mod twins;
+mod widths;
 mod written;
 
 pub use columns::{Column, Source, columns_of, deleted_databases, every_shred, held_shreds};
@@ -26,8 +27,9 @@ pub use provider::{Erased, Kind, LakeTable};
 pub use pushdown::has_lower_bound;
 pub use reader::{Reader, SharedScan, compacted_away};
 pub use remade::{Since, Unseen};
-pub use scan::{LakeScan, SMALL_BATCH_ROWS, ScanSpec};
+pub use scan::{LakeScan, ScanSpec};
 pub(crate) use slices::leaf_methods;
 pub use slices::{MOST_ROWS, Slice, leaf_properties};
 pub use steps::{Cursor, Step, steps_of};
+pub use widths::{SMALL_BATCH_ROWS, fitting_batch_rows};
 pub use written::{Written, stored};

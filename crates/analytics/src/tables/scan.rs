@@ -1,14 +1,16 @@
 //! The operator that reads a table from the lake.
 
 use super::rekeyed::FeedKey;
+use super::widths::{SMALL_BATCH_ROWS, Widths, small_copies};
 use super::{
     Column, Cursor, Namesakes, Reader, SharedScan, Slice, Source, Step, leaf_methods,
     leaf_properties,
 };
 use crate::computed::Computed;
 use crate::errors::from_lake;
+use crate::optimizer::check_wanted;
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
-use datafusion::arrow::compute::{BatchCoalescer, concat_batches, sum};
+use datafusion::arrow::compute::{concat_batches, sum};
 use datafusion::arrow::datatypes::{Int64Type, Schema, SchemaRef};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, Statistics};
@@ -16,19 +18,20 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::*;
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Arc;
 use tidewater_lake::layout::{Envelope, Shred};
 use tidewater_lake::{COUNT_COLUMN, Rows, Scan};
 
-/// With this batch size, scans keep to it. Otherwise a batch is a row group.
-pub const SMALL_BATCH_ROWS: usize = 1024;
 /// Each small file gives a batch, and each batch costs every operator above as much as hundreds of rows.
 const FEW_ROWS: usize = 512;
 const JOINED_BATCHES: usize = 32;
 const JOINED_BYTES: usize = 1 << 20;
+/// A partition that runs a view has SQLite's cache and some decoded row groups. A small table fills neither.
+const VIEW_BYTES_A_PARTITION: u64 = 48 << 20;
+const VIEW_BYTES_A_ROW: u64 = 512;
 
 /// All that any lake node needs to run the scan.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +55,13 @@ impl ScanSpec {
         self.scan.rows == Rows::Live && !self.is_narrowed && !self.in_stored_order
     }
 
+    /// About how much memory it takes to run a view, if it does.
+    pub fn view_bytes(&self) -> u64 {
+        let Some(Computed::View(_)) = self.computed else { return 0 };
+        let running = self.partitions.min(self.slices.len()) as u64;
+        (running * VIEW_BYTES_A_PARTITION).min(Slice::rows_in(&self.slices) * VIEW_BYTES_A_ROW)
+    }
+
     /// The columns that are read as one type.
     fn plain_shreds(&self) -> Vec<Shred> {
         let typed = self.columns.iter().filter(|it| matches!(it.source, Source::Typed(_)));
@@ -67,6 +77,7 @@ pub struct LakeScan {
     scans: Vec<(usize, Arc<SharedScan>)>,
     /// It has no slices then, and gives the rows of this step.
     step: Option<(Arc<Cursor>, Step)>,
+    widths: Arc<Widths>,
     properties: Arc<PlanProperties>,
 }
 
@@ -88,7 +99,7 @@ impl LakeScan {
             };
             scans.extend(share.iter().map(shared));
         }
-        Self { scans, reader, spec: spec.into(), step: None, properties }
+        Self { scans, reader, spec: spec.into(), step: None, widths: Arc::default(), properties }
     }
 
     /// Picks a slice's rows, which can then be read [a step at a time](Self::at).
@@ -201,17 +212,6 @@ fn assemble(columns: &[Column], schema: SchemaRef, stored: &RecordBatch) -> Resu
     Ok(RecordBatch::try_new_with_options(schema, arrays, &rows)?)
 }
 
-/// Slices wouldn't do, as each would be charged for the whole batch's memory.
-fn small_copies(batch: RecordBatch) -> impl Stream<Item = Result<RecordBatch>> {
-    let starts = (0..batch.num_rows()).step_by(SMALL_BATCH_ROWS);
-    stream::iter(starts).map(move |start| {
-        let rows = SMALL_BATCH_ROWS.min(batch.num_rows() - start);
-        let mut copy = BatchCoalescer::new(batch.schema(), rows);
-        copy.push_batch(batch.slice(start, rows))?;
-        Ok(copy.next_completed_batch().expect("it got a batch's worth of rows"))
-    })
-}
-
 impl ExecutionPlan for LakeScan {
     fn name(&self) -> &str {
         "LakeScan"
@@ -233,11 +233,19 @@ impl ExecutionPlan for LakeScan {
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
         let (spec, schema) = (self.spec.clone(), self.schema());
-        let batches = self.batches(partition);
-        let batches = batches.map(move |batch| assemble(&spec.columns, schema.clone(), &batch?));
-        let batches = match context.session_config().batch_size() {
-            SMALL_BATCH_ROWS => batches.map_ok(small_copies).try_flatten().boxed(),
-            _ => batches.boxed(),
+        let (widths, batch_rows) = (self.widths.clone(), context.session_config().batch_size());
+        let batches = self.batches(partition).map(move |batch| {
+            check_wanted()?;
+            let batch = assemble(&spec.columns, schema.clone(), &batch?)?;
+            // No operator gathers rows that go out in their stored order.
+            if !spec.in_stored_order {
+                widths.check(&batch, batch_rows)?;
+            }
+            Ok(batch)
+        });
+        let batches = match batch_rows <= SMALL_BATCH_ROWS {
+            true => batches.map_ok(move |it| small_copies(it, batch_rows)).try_flatten().boxed(),
+            false => batches.boxed(),
         };
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }

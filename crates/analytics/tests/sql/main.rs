@@ -9,6 +9,8 @@ mod joins;
 mod lab;
 mod large;
 mod limits;
+mod local_times;
+mod memory;
 mod mixed;
 mod pruning;
 mod refusals;

@@ -55,28 +55,27 @@ impl Lake {
         Ok(Some(Lacking { shreds, defaults }).filter(|it| *it != Lacking::default()))
     }
 
-    /// The same bytes on every node, or `None` if the file has been deleted.
+    /// Gives an appendix a piece at a time: one for each row group, and then the footer. With `only_group`, it
+    /// gives just that piece. The bytes are the same on every node. `None` if the file has been deleted.
     pub async fn appendix(
         &self,
-        shard: ShardId,
-        file: &File,
-        lacking: &Lacking,
-        suffixes: &Suffixes,
-        derived: &dyn Derived,
-    ) -> Result<Option<Bytes>> {
-        super::served::unless_gone(
-            self.make_appendix(shard, file, lacking, suffixes, derived).await,
-        )
+        (shard, file): (ShardId, &File),
+        (lacking, suffixes, derived): (&Lacking, &Suffixes, &dyn Derived),
+        only_group: Option<usize>,
+        give: impl FnMut(Bytes),
+    ) -> Result<Option<()>> {
+        let making =
+            self.make_appendix((shard, file), (lacking, suffixes, derived), only_group, give);
+        super::served::unless_gone(making.await)
     }
 
     async fn make_appendix(
         &self,
-        shard: ShardId,
-        file: &File,
-        lacking: &Lacking,
-        suffixes: &Suffixes,
-        derived: &dyn Derived,
-    ) -> Outcome<Bytes> {
+        (shard, file): (ShardId, &File),
+        (lacking, suffixes, derived): (&Lacking, &Suffixes, &dyn Derived),
+        only_group: Option<usize>,
+        mut give: impl FnMut(Bytes),
+    ) -> Outcome<()> {
         let open = OpenFile::open(&self.objects, shard, file, true).await?;
         let unreadable = |error: ParquetError| Fault::unreadable(open.path(), error);
         let name = (!suffixes.is_empty()).then_some(Envelope::DbName);
@@ -91,6 +90,11 @@ impl Lake {
         let needed = BTreeSet::from_iter(needed);
         let is_needed = |id| needed.contains(&id);
         for (group, rows) in Vec::from_iter(open.group_rows()).into_iter().enumerate() {
+            if only_group.is_some_and(|it| it != group) {
+                // The four letters that begin a file belong to the first piece.
+                take_written(&mut writer);
+                continue;
+            }
             let mut stored = batch_of(Schema::empty().into(), Vec::new(), rows.len());
             if !inputs.is_empty() || name.is_some() {
                 let fetched = open.clone().fetch(&self.objects, group, is_needed).await?;
@@ -106,15 +110,27 @@ impl Lake {
                 writer.write(&conform(&with_derived(&piece, derived), &schema));
             }
             writer.flush();
+            give(take_written(&mut writer).into());
             tokio::task::yield_now().await;
         }
-        let columns_end = writer.file.bytes_written();
+        if only_group.is_some() {
+            return Ok(());
+        }
+        let mut bytes = take_written(&mut writer);
         let added = writer.file.finish().map_err(unreadable)?;
-        let mut bytes = writer.file.inner()[..columns_end].to_vec();
         let footer = joined(open.metadata(), &added, file.bytes as i64).map_err(unreadable)?;
         ParquetMetaDataWriter::new(&mut bytes, &footer).finish().map_err(unreadable)?;
-        Ok(bytes.into())
+        give(bytes.into());
+        Ok(())
     }
+}
+
+/// The writer counts its bytes by itself, so those that are taken away change no offset.
+fn take_written(writer: &mut Encoder) -> Vec<u8> {
+    writer.file.flush().expect("writing to memory can't fail");
+    let mut bytes = std::mem::take(writer.file.inner_mut());
+    bytes.shrink_to_fit();
+    bytes
 }
 
 pub(super) fn schema_with(stored: &Schema, derived: &dyn Derived) -> SchemaRef {

@@ -23,7 +23,7 @@ use arrow::compute::{concat_batches, take_record_batch};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use tidewater_model::changes::Op;
 use tidewater_model::record::Event;
@@ -217,10 +217,19 @@ impl Lake {
         };
         let stretch = Stretch { databases: *first..=*last, before: stretch.before };
         let rows = self.rows_since(scan.want(), &stretch, &[Envelope::Lsn]);
-        let mut restating = Restating { records, held_back: None };
+        let restating = Restating { records, held_back: None, taken: None };
         let rows = rows.map_ok(Some).chain(stream::iter([Ok(None)]));
-        let updates = rows.map_ok(move |batch| stream::iter(restating.take(batch)).map(Ok));
-        Ok(updates.try_flatten().boxed())
+        let updates =
+            stream::try_unfold((rows, restating), |(mut rows, mut restating)| async move {
+                loop {
+                    if let Some(updates) = restating.next_updates() {
+                        return Outcome::Ok(Some((updates, (rows, restating))));
+                    }
+                    let Some(batch) = rows.try_next().await? else { return Ok(None) };
+                    restating.take(batch);
+                }
+            });
+        Ok(updates.boxed())
     }
 
     /// The records within the scan's bounds that took a database past one of `versions`.
@@ -291,33 +300,47 @@ struct Restating {
     records: BTreeMap<DbId, Vec<Restatement>>,
     /// The last row so far, which the next batch may change.
     held_back: Option<RecordBatch>,
+    /// The last batch, and those of its rows whose updates are still to come.
+    taken: Option<(RecordBatch, Range<usize>)>,
 }
 
 impl Restating {
     /// Takes the next batch, or `None` after the last.
-    fn take(&mut self, next: Option<RecordBatch>) -> Vec<RecordBatch> {
+    fn take(&mut self, next: Option<RecordBatch>) {
         let parts = Vec::from_iter(self.held_back.take().into_iter().chain(next.clone()));
-        let Some(first) = parts.first() else { return Vec::new() };
+        let Some(first) = parts.first() else { return };
         let batch = concat_batches(first.schema_ref(), &parts).expect("they share a schema");
         let settled = batch.num_rows() - usize::from(next.is_some());
         self.held_back = next.map(|next| next.slice(next.num_rows() - 1, 1));
-        let picked = self.pick(&batch, settled);
-        picked.chunks(batch.num_rows()).map(|picked| as_updates(&batch, picked)).collect()
+        self.taken = Some((batch, 0..settled));
     }
 
-    /// Each of the first rows, for every record that found it and left it as it was.
-    fn pick(&mut self, batch: &RecordBatch, rows: usize) -> Vec<(u32, Restatement)> {
+    /// A batch has an update of each row for each record, so they are made only as they are wanted.
+    fn next_updates(&mut self) -> Option<RecordBatch> {
+        let (batch, mut rows) = self.taken.take()?;
+        let picked = self.pick(&batch, &mut rows);
+        let updates = (!picked.is_empty()).then(|| as_updates(&batch, &picked))?;
+        self.taken = Some((batch, rows));
+        Some(updates)
+    }
+
+    /// The next of these rows, each for every record that found it and left it as it was. It stops once it
+    /// has as many as the batch.
+    fn pick(&mut self, batch: &RecordBatch, rows: &mut Range<usize>) -> Vec<(u32, Restatement)> {
         let [rowids, lsns] = [Envelope::Rowid, Envelope::Lsn].map(|column| batch.longs(column));
         let (databases, keys) = (batch.databases(), batch.binaries(Envelope::Key));
         let key =
             |row: usize| (databases[row], rowids[row], keys.is_valid(row).then(|| keys.value(row)));
         let (ops, mut picked) = (batch.ints(Envelope::Op), Vec::new());
-        for row in (0..rows).filter(|row| ops[*row] != op_number(Op::Delete)) {
+        for row in rows.filter(|row| ops[*row] != op_number(Op::Delete)) {
             let is_changed = row + 1 < batch.num_rows() && key(row + 1) == key(row);
             let lasts = lsns[row] + 1..if is_changed { lsns[row + 1] } else { i64::MAX };
             let records = self.records.get_mut(&DbId(databases[row])).into_iter().flatten();
             for record in records.filter(|record| lasts.contains(&(record.lsn.0 as i64))) {
                 picked.push((row as u32, record.take_next()));
+            }
+            if picked.len() >= batch.num_rows() {
+                break;
             }
         }
         picked

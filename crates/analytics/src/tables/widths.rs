@@ -1,0 +1,94 @@
+//! Bounds batches by bytes as well as by rows.
+//!
+//! DataFusion's operators gather a fixed number of rows, and the files don't tell how wide those are once they
+//! are decoded. So a scan that finds them too wide fails the run, and names a number of rows for the next one.
+
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use datafusion::arrow::compute::BatchCoalescer;
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Result, resources_err};
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use tidewater_model::{Code, Error};
+
+/// With this batch size or less, scans keep to it. Otherwise a batch is a row group.
+pub const SMALL_BATCH_ROWS: usize = 1024;
+const MOST_BATCH_BYTES: usize = 32 << 20;
+const WANTED_BATCH_BYTES: usize = 4 << 20;
+/// Errors come from other nodes as text, so the number follows these words.
+const ADVICE: &str = "its rows are too wide for batches of over ";
+
+/// The rows and the bytes that a scan's partitions have given since they last made up a batch.
+#[derive(Default)]
+pub struct Widths(Mutex<(usize, usize)>);
+
+impl Widths {
+    pub fn check(&self, batch: &RecordBatch, batch_rows: usize) -> Result<()> {
+        let more: usize = batch.columns().iter().map(bytes_in).sum();
+        let mut seen = self.0.lock();
+        let (rows, bytes) = (seen.0 + batch.num_rows(), seen.1 + more);
+        *seen = if rows < batch_rows { (rows, bytes) } else { (0, 0) };
+        let row_bytes = bytes / rows.max(1);
+        if batch_rows > 1 && bytes.min(row_bytes * batch_rows) > MOST_BATCH_BYTES {
+            return resources_err!("{ADVICE}{}", (WANTED_BATCH_BYTES / row_bytes).max(1));
+        }
+        Ok(())
+    }
+}
+
+/// The size of batch to run again with, if the error is that of [`Widths::check`].
+pub fn fitting_batch_rows(error: &Error) -> Option<usize> {
+    let (_, rest) = error.message.split_once(ADVICE).filter(|_| error.code == Code::TooLarge)?;
+    rest.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok().filter(|rows| *rows > 0)
+}
+
+/// What a copy of its values would take. Its own buffers may be shared, and hold other rows too.
+fn bytes_in(array: &ArrayRef) -> usize {
+    let views = size_of::<u128>() * array.len();
+    match array.data_type() {
+        DataType::Utf8View => views + array.as_string_view().total_buffer_bytes_used(),
+        DataType::BinaryView => views + array.as_binary_view().total_buffer_bytes_used(),
+        DataType::Struct(_) => array.as_struct().columns().iter().map(bytes_in).sum(),
+        other => match other.primitive_width() {
+            Some(width) => width * array.len(),
+            None => array.to_data().get_slice_memory_size().unwrap_or(0),
+        },
+    }
+}
+
+/// Slices wouldn't do, as each would be charged for the whole batch's memory.
+pub fn small_copies(batch: RecordBatch, most: usize) -> impl Stream<Item = Result<RecordBatch>> {
+    let starts = (0..batch.num_rows()).step_by(most);
+    stream::iter(starts).map(move |start| {
+        let rows = most.min(batch.num_rows() - start);
+        let mut copy = BatchCoalescer::new(batch.schema(), rows);
+        copy.push_batch(batch.slice(start, rows))?;
+        Ok(copy.next_completed_batch().expect("it got a batch's worth of rows"))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::errors::for_user;
+    use datafusion::arrow::array::StringViewArray;
+    use std::sync::Arc;
+
+    fn advice(rows: usize, bytes: usize, batches: usize, batch_rows: usize) -> Option<usize> {
+        let values = StringViewArray::from_iter_values(vec!["x".repeat(bytes); rows]);
+        let batch = RecordBatch::try_from_iter([("s", Arc::new(values) as ArrayRef)]).unwrap();
+        let widths = Widths::default();
+        let checked = (0..batches).try_for_each(|_| widths.check(&batch, batch_rows));
+        checked.err().map(|it| fitting_batch_rows(&for_user(it)).unwrap())
+    }
+
+    #[test]
+    fn only_rows_that_would_make_a_large_batch_ask_for_a_smaller_one() {
+        assert_eq!(advice(10, 100_000, 100, 8192), Some(41));
+        assert_eq!(advice(10, 100_000, 100, 41), None);
+        assert_eq!(advice(1, 1_000_000, 20, 8192), None);
+        assert_eq!(advice(16_384, 3000, 5, 8192), None);
+        assert_eq!(advice(1, 40_000_000, 2, 2), Some(1));
+        assert_eq!(advice(1, 40_000_000, 2, 1), None);
+    }
+}

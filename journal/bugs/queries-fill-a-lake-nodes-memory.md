@@ -1,0 +1,28 @@
+# Ordinary queries took a lake node past its stated memory
+
+Found by a tester of 0.5.0, a model.
+
+**How it showed.** One query took a node with default settings past 7 GB, where the manual says 5. A spread query did that to every lake node.
+
+**Causes and fixes.** Nothing measured what a query really held. A [guard](../measured-memory.md) now does, and each shape is mended too:
+
+| Shape | Cause | Fix |
+| --- | --- | --- |
+| `count(DISTINCT text)` by group | Each group began with a table for 512 values, and didn't report it | A set that starts empty (`repeatable/distinct.rs`) |
+| `string_agg`, `array_agg` and `percentile_disc` by group | All groups' states were made at once, each with two blocks of 16 KiB | 128 groups at a time, which are then compacted (`repeatable/groups.rs`) |
+| Large values | Batches had 8,192 rows of any width | A scan that finds over 32 MiB in one batch's rows starts the query again with fewer (`tables/widths.rs`) |
+| Many queries of a view | Each partition has a thread with SQLite's cache, which nothing counted | They take turns, as joins do |
+| Text that is split | An array counted as 0 bytes | Its items count |
+| History after many added columns | A batch's updates for all releases were made at once | They are made as they are read |
+| Iceberg's loads | Eight whole files were converted in memory, and copied | A row group at a time, and a reader's range converts only its own row groups |
+| A bulk load, with no query | The allocator keeps freed memory for a minute | The guard gives it back near the limit |
+
+**Dropped.** New names for the aggregates would have kept nodes of 0.5.0 out of a spread query, so ours keep DataFusion's names and states.
+The files' sizes can't give a row's width, since 100 KB of one letter compress to nothing. Appendices aren't kept on the disk:
+one row group's is cheap to make again, and the disk's cache takes only 64 MiB at a time.
+
+**Cost.** A query that gathers rows of over 4 KiB reads its first 32 MiB twice. An Iceberg reader's scan converts the typed columns again
+each time, unless they fit in 64 MiB. A function that makes over 1 GiB for one batch now gets smaller batches, or `TOO_LARGE`.
+
+**Tests.** The cases in `tests/cases/lake` that end in `lake_memory`, and `stop_bulk_load_of_small_rows`, which are all slow cases.
+CI has the tests of `runs/guard.rs`, `tables/widths.rs` and `repeatable/groups.rs`, and `tests/sql/memory.rs`.
