@@ -24,8 +24,10 @@ pub enum Origin<'a> {
         reserved: &'a [String],
         /// The tables with columns that have a type at a home, and none in `app`.
         retyped: &'a [String],
-        /// The tables to fill after the others.
+        /// The tables to fill after the others, in order.
         late: &'a [String],
+        /// The tables behind the search indexes that triggers fill again, so that the file's entries don't count.
+        refilled: &'a [String],
     },
 }
 
@@ -75,10 +77,12 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
     let filled =
         objects.iter().filter(|it| it.has_rows() && (it.name != SEQUENCES || has_counters));
     let mut filled = Vec::from_iter(filled);
-    if let Origin::Foreign { late, .. } = origin {
-        filled.sort_by_key(|it| {
-            (it.name == SEQUENCES, late.iter().any(|late| late.eq_ignore_ascii_case(&it.name)))
-        });
+    if let Origin::Foreign { late, refilled, .. } = origin {
+        let place = |names: &[String], object: &Object| {
+            names.iter().position(|it| it.eq_ignore_ascii_case(&object.name))
+        };
+        filled.retain(|it| place(refilled, it).is_none());
+        filled.sort_by_key(|it| (it.name == SEQUENCES, place(late, it)));
     }
     for object in filled {
         let name = &object.name;

@@ -108,8 +108,9 @@ fn send_rows(remote: &Remote, file: &Connection, begun: &Value, import: &str) ->
     let app = Connection::open("")?;
     let statements = |part: &str| list(&begun[part]).iter().filter_map(Value::as_str);
     statements("schema").try_for_each(|sql| app.execute_batch(sql))?;
-    let [declared, reserved, retyped, late] = &["declared", "reserved", "retyped", "late"]
-        .map(|part| Vec::from_iter(statements(part).map(String::from)));
+    let [declared, reserved, retyped, late, refilled] =
+        &["declared", "reserved", "retyped", "late", "refilled"]
+            .map(|part| Vec::from_iter(statements(part).map(String::from)));
     let (progress, mut refusal, mut number) = (progress(remote, None), None, 0);
     let mut batches = Batches::new(|statements| {
         let body = postcard::to_stdvec(&statements).expect("writing to memory can't fail");
@@ -124,7 +125,7 @@ fn send_rows(remote: &Remote, file: &Connection, begun: &Value, import: &str) ->
     let sent = tidewater_transfer::fill(
         file,
         &app,
-        Origin::Foreign { declared, reserved, retyped, late },
+        Origin::Foreign { declared, reserved, retyped, late, refilled },
         &mut |it| batches.push(it),
     );
     let mut last = statements("last").map(|sql| Statement::new(sql, Vec::new()));

@@ -289,7 +289,7 @@ pub(super) async fn begin(
     }
     let versions = versions(&history.0.control, app.as_deref()).await?;
     let versions = versions.up_to(versions.open_to(&name, Version(0), false));
-    let late = versions.imported_last()?;
+    let (late, refilled) = (versions.imported_last()?, versions.refilled_by_import()?);
     let versions = Vec::from_iter(versions.between(versions.oldest_live(), versions.newest()));
     let newest = versions.last();
     let version = newest.map_or(Version(0), |newest| newest.version);
@@ -314,7 +314,7 @@ pub(super) async fn begin(
     history.park(copy);
     Ok(Json(json!({
         "id": id, "schema": schema, "declared": declared, "reserved": reserved, "retyped": untyped,
-        "late": late, "last": last,
+        "late": late, "refilled": refilled, "last": last,
     })))
 }
 

@@ -296,7 +296,7 @@ impl Access {
         !disturbs(self, other) && !disturbs(other, self)
     }
 
-    pub(super) fn add(&mut self, other: &Self) {
+    pub(crate) fn add(&mut self, other: &Self) {
         self.tables.extend(&other.tables);
         self.sources.extend(&other.sources);
         self.revisits.extend(&other.revisits);

@@ -74,6 +74,11 @@ impl Effects {
         self.statements.iter().filter(|it| !it.is_copy).map(|it| &it.all)
     }
 
+    /// As [`Self::changes`], each after what it does without triggers and foreign keys.
+    pub(crate) fn own_changes(&self) -> impl Iterator<Item = [&Access; 2]> {
+        self.statements.iter().filter(|it| !it.is_copy).map(|it| [&it.own, &it.all])
+    }
+
     /// Whether it may write to the table in any way.
     pub fn writes(&self, table: TableId) -> bool {
         self.statements.iter().any(|it| it.all.writes(table))

@@ -2,6 +2,8 @@
 //! firing. That keeps a new column up with the old one after the release that drops the old one. If
 //! other triggers kept the old one up with the new, newer clients go on firing those.
 
+mod imports;
+
 use super::last_triggers::LastTrigger;
 use super::strays::unabandoned;
 use crate::departures::{Place, has};
@@ -14,10 +16,11 @@ use crate::sql::trigger::TriggerText;
 use crate::storage::{Storage, StoredTrigger};
 use crate::{App, published_under};
 use std::collections::BTreeSet;
+use std::iter::successors;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::updates::ClusterVersion;
-use tidewater_model::{ColumnId, Result, TableId};
+use tidewater_model::{Result, TableId};
 use tidewater_sqlite::clients::{FORMER_TRIGGER, PASSING_BACK};
 
 /// The triggers of one version, by their places among those that it is the last to have.
@@ -50,16 +53,20 @@ impl Firing<'_> {
             () if self.client.table(it.stored.table).is_none() && !self.writes_table_of(it) => {
                 false
             }
-            () if writes && it.lasting.is_empty() => true,
+            () if writes && it.lasting.is_empty() && it.originals.is_empty() => true,
             () => {
                 (writes || it.with_table || it.reads.iter().any(reaches))
-                    && !it.is_replaced(self.span)?
+                    && !it.is_replaced(self.app, self.span)?
             }
         })
     }
 
     /// A write that is passed back also fires the original's own triggers, such as those of its search index.
+    /// It fires none that would change an original, as the copy would not follow.
     fn by_newer(&self, it: &LastTrigger, dropped_under: ClusterVersion) -> Result<bool> {
+        if !it.originals.is_empty() {
+            return Ok(false);
+        }
         let is_reached = match it.with_table {
             true => self.writes_table_of(it),
             false => it.reads.iter().any(|it| self.written.contains(it)),
@@ -72,7 +79,7 @@ impl Firing<'_> {
         if it.converts
             || is_own_row
             || dropped_under < KEEPS_IN_STEP
-            || it.is_replaced(self.span)?
+            || it.is_replaced(self.app, self.span)?
         {
             return Ok(false);
         }
@@ -133,7 +140,7 @@ impl FormerTriggers {
         while !std::mem::replace(&mut is_done, true) {
             for (former, span) in &mut found {
                 for (at, it) in former.all.iter().enumerate() {
-                    if it.part_of.into_iter().chain([at]).any(|it| former.fired.contains(&it))
+                    if former.is_covered(at)
                         || !it
                             .has_its_objects([&former.last.schema, &newest.schema], &client.schema)
                         || former.has_stale_originals()
@@ -154,7 +161,27 @@ impl FormerTriggers {
                 }
             }
         }
+        for (former, _) in &mut found {
+            // A part may have come to fire before its whole did.
+            let is_needed =
+                |at: &usize| !former.all[*at].part_of.is_some_and(|it| former.is_covered(it));
+            former.fired = former.fired.iter().copied().filter(is_needed).collect();
+        }
         Ok(found.into_iter().map(|it| it.0).filter(|it| !it.fired.is_empty()).collect())
+    }
+
+    /// Whether a trigger fires, or one that it is a part of.
+    fn is_covered(&self, at: usize) -> bool {
+        successors(Some(at), |at| self.all[*at].part_of).any(|it| self.fired.contains(&it))
+    }
+
+    pub fn fired(&self) -> impl Iterator<Item = &LastTrigger> {
+        self.fired.iter().map(|at| &self.all[*at])
+    }
+
+    /// Those that pass writes between originals and their copies, whether the client fires them or not.
+    pub fn linking(&self) -> impl Iterator<Item = &LastTrigger> {
+        self.all.iter().filter(|it| it.links_a_copy())
     }
 
     fn has_stale_originals(&self) -> bool {
@@ -163,28 +190,36 @@ impl FormerTriggers {
 
     /// Those that pass the client's writes back.
     pub fn passing_back(&self) -> impl Iterator<Item = &LastTrigger> {
-        self.fired.iter().map(|at| &self.all[*at]).filter(|it| self.is_earlier && it.passes_back)
+        self.fired().filter(|it| self.is_earlier && it.passes_back)
     }
 
     /// The table of a trigger that passes writes back, and that a migration with these effects would fire.
     pub fn missed_by(&self, effects: &Effects) -> Option<TableId> {
         let would_fire = |it: &&LastTrigger| {
             let table = it.stored.table;
-            let is_key = |id: &ColumnId| {
-                self.last.schema.table(table).is_some_and(|it| it.primary_key.contains(id))
+            let is_key = |place: &Place| {
+                self.last.schema.table(place.0).is_some_and(|it| it.primary_key.contains(&place.1))
             };
             // A statement that copies the original once more leaves the two in step.
             let uses_original =
                 |change: &Access| it.dropped.iter().any(|place| change.reads.contains(place));
-            effects.changes().filter(|change| !uses_original(change)).any(|change| {
-                match it.fired_by {
+            effects.changes().any(|change| {
+                let mut set =
+                    change.updates.intersection(&it.access.reads).filter(|it| it.0 == table);
+                let fires = match it.fired_by {
                     Write::Insert => change.inserts.contains(&table),
-                    Write::Update => change
-                        .updates
-                        .intersection(&it.access.reads)
-                        .any(|set| set.0 == table && !is_key(&set.1)),
+                    Write::Update => set.clone().any(|it| !is_key(it)),
                     Write::Delete => change.deletes.contains(&table),
-                }
+                };
+                // An original in another table is found by the copy's key, so it must get the new one too.
+                let is_left = |original: TableId| {
+                    original != table
+                        && !change.deletes.contains(&original)
+                        && !change.updates.iter().any(|it| it.0 == original && is_key(it))
+                };
+                let is_upsert = change.inserts.contains(&table) && uses_original(change);
+                fires && !uses_original(change)
+                    || set.any(is_key) && !is_upsert && it.access.written().any(is_left)
             })
         };
         self.passing_back().find(would_fire).map(|it| it.stored.table)
@@ -202,9 +237,13 @@ impl FormerTriggers {
             mark_triggers(&mut storage, &self.last.schema, &[client])?;
             triggers = storage.triggers;
         }
+        let refilled = self.refilled_indexes(client);
         for (trigger, at) in triggers.iter_mut().zip(&self.fired) {
-            let is_back = self.is_earlier && self.all[*at].writes_only_dropped();
-            let kind = if is_back { PASSING_BACK } else { FORMER_TRIGGER };
+            let kind = if self.fires_in_import(&self.all[*at], &refilled) {
+                PASSING_BACK
+            } else {
+                FORMER_TRIGGER
+            };
             trigger.rename(format!("{kind}{}_{at}", self.last.version));
         }
         Ok(triggers)
@@ -225,26 +264,5 @@ impl FormerTriggers {
             stored.template = TriggerText::read(&stored.template).unless(&same.join(" AND "));
         }
         stored
-    }
-}
-
-impl App {
-    /// The newest version's tables that an import must fill last, since their rows are passed back by way of a
-    /// lookup in others.
-    pub fn imported_last(&self) -> Result<BTreeSet<String>> {
-        let Some(newest) = self.version(self.newest()) else { return Ok(BTreeSet::new()) };
-        let formers = FormerTriggers::all(self, [&newest; 2])?;
-        let inserts = formers
-            .iter()
-            .flat_map(FormerTriggers::passing_back)
-            .filter(|it| it.fired_by == Write::Insert);
-        let looks_up = |it: &&LastTrigger| {
-            it.access
-                .sources
-                .iter()
-                .any(|id| *id != it.stored.table && newest.schema.table(*id).is_some())
-        };
-        let tables = inserts.filter(looks_up).filter_map(|it| newest.schema.table(it.stored.table));
-        Ok(tables.map(|it| it.name.clone()).collect())
     }
 }

@@ -6,6 +6,7 @@ use crate::copies::named;
 use crate::departures::{Place, has};
 use crate::effects::{Access, Triggered, Write, table_of};
 use crate::keys::may_drop;
+use crate::links::Links;
 use crate::names::Names;
 use crate::plan::Plan;
 use crate::sql::trigger::TriggerText;
@@ -36,6 +37,8 @@ pub struct LastTrigger {
     pub passes_back: bool,
     /// Whether it writes a copy whose values are passed back, or has a part that passes them back.
     pub converts: bool,
+    /// The dropped columns that it writes by a rule of its own, and that other triggers keep in step with a copy.
+    pub originals: Vec<Place>,
 }
 
 impl App {
@@ -72,8 +75,9 @@ impl LastTrigger {
             };
             let mut trigger = Self::new(stored.clone(), access, [last, next]);
             let is_mixed = !trigger.dropped.is_empty() && !trigger.lasting.is_empty();
+            let is_dropped = |place| !has(next, place);
             let part =
-                is_mixed.then(|| dropped_part(&stored.template, &names, [last, next])).flatten();
+                is_mixed.then(|| part(&stored.template, &names, last, &is_dropped)).flatten();
             // It stays, and goes on with whatever has taken the dropped names.
             if next.objects.contains(object) {
                 trigger.reads.clear();
@@ -92,6 +96,30 @@ impl LastTrigger {
                 found.push(trigger);
             }
         }
+        Self::add_parts(&mut found, parts, [last, next])?;
+        let links = Links::of(last);
+        for at in 0..found.len() {
+            found[at].originals = found[at].originals(&found, &links);
+        }
+        // A client that may not fire a trigger's writes to originals still fires those to other dropped columns.
+        let rest = |(at, it): (usize, &Self)| {
+            let keeps = |place| it.dropped.contains(&place) && !it.originals.contains(&place);
+            let template = part(&it.stored.template, &names, last, &keeps)?;
+            Some((at, StoredTrigger { template, ..it.stored.clone() }))
+        };
+        let wholes = found.iter().enumerate();
+        let wholes = wholes.filter(|(_, it)| it.writes_only_dropped() && !it.originals.is_empty());
+        let parts = wholes.filter_map(rest).collect();
+        Self::add_parts(&mut found, parts, [last, next]).map(|()| found)
+    }
+
+    /// Adds `parts`, each after its whole's place, and works out how all the triggers bear on each other.
+    fn add_parts(
+        found: &mut Vec<Self>,
+        parts: Vec<(usize, StoredTrigger)>,
+        [last, next]: [&Schema; 2],
+    ) -> Result<()> {
+        let names = Names::of(last);
         let object = |(_, it): &(usize, StoredTrigger)| Object {
             kind: ObjectKind::Trigger,
             name: it.name.clone(),
@@ -105,14 +133,14 @@ impl LastTrigger {
         }
         for at in 0..found.len() {
             (found[at].onward, found[at].passes_back) =
-                (found[at].onward(&found), found[at].passes_back(&found));
+                (found[at].onward(found), found[at].passes_back(found));
         }
         for at in 0..found.len() {
             let mut back = found.iter().filter(|it| it.passes_back);
             found[at].converts =
                 back.any(|it| it.part_of == Some(at) || it.reads_any(&found[at].lasting));
         }
-        Ok(found)
+        Ok(())
     }
 
     fn new(stored: StoredTrigger, access: Access, [last, next]: [&Schema; 2]) -> Self {
@@ -140,6 +168,7 @@ impl LastTrigger {
             onward: Vec::new(),
             passes_back: false,
             converts: false,
+            originals: Vec::new(),
         }
     }
 
@@ -173,12 +202,42 @@ impl LastTrigger {
                 .any(|forward| self.reads_any(&forward.lasting) && forward.reads_any(&self.dropped))
     }
 
+    /// Whether it passes writes between an original and its copy, either way.
+    pub fn links_a_copy(&self) -> bool {
+        self.passes_back || self.converts
+    }
+
+    fn originals(&self, all: &[Self], links: &Links) -> Vec<Place> {
+        let back = || all.iter().filter(|it| it.passes_back);
+        // It may make rows that a write which is passed back only fills in.
+        let changes_rows = |table: &TableId| {
+            let has =
+                |it: &Self| [&it.access.inserts, &it.access.deletes].map(|it| it.contains(table));
+            back().any(|it| has(it).into_iter().zip(has(self)).any(|it| it.0 && it.1))
+        };
+        let is_converted = |place: &Place| {
+            let (mut set, mut carried) = (Access::default(), Access::default());
+            set.updates.insert(*place);
+            carry(&set, all, links, &mut carried);
+            back().any(|it| it.dropped.contains(place)) && carried.written().next().is_some()
+        };
+        let is_original = |it: &&Place| {
+            changes_rows(&it.0) || self.access.updates.contains(it) && is_converted(it)
+        };
+        self.dropped.iter().filter(|_| !self.links_a_copy()).filter(is_original).copied().collect()
+    }
+
     /// Whether a newer trigger does its work, which would otherwise be done twice. That one may be on
-    /// its table, or on one that its row is passed on to. `span` runs from its own version to the newest.
-    pub fn is_replaced(&self, span: &[Arc<AppVersion>]) -> Result<bool> {
-        let own = self.stored.table;
+    /// its table, or on one that its row is passed on to, and may write the copies of what this one writes.
+    /// `span` runs from its own version to the newest.
+    pub fn is_replaced(&self, app: &App, span: &[Arc<AppVersion>]) -> Result<bool> {
+        let (own, mut work) = (self.stored.table, self.access.clone());
         for (at, pair) in span.windows(2).enumerate() {
             let (before, after) = (&pair[0].schema, &pair[1].schema);
+            let dropped = app.last_triggers([&pair[0], &pair[1]])?;
+            if !self.links_a_copy() && dropped.iter().any(|it| it.converts) {
+                carry(&work.clone(), &dropped, &Links::of(before), &mut work);
+            }
             let rival = |it| {
                 let fired = (table_of(after, it)?.id, Write::firing(&it.sql));
                 // A later release may merge two tables that it splits rows between.
@@ -189,24 +248,24 @@ impl LastTrigger {
             };
             let (rivals, tables): (Vec<&Object>, Vec<_>) =
                 after.objects.iter().filter_map(rival).unzip();
-            if accesses(after, &rivals)?.iter().zip(tables).any(|(new, on)| self.overlaps(new, on))
-            {
+            let overlaps = |(new, on)| self.overlaps([&work, new], on);
+            if accesses(after, &rivals)?.iter().zip(tables).any(overlaps) {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    /// Whether it writes what a trigger on this table does. To set a column of that table's row twice
+    /// Whether its `work` writes what a `new` trigger on this table does. To set a column of that table's row twice
     /// does no harm, unless it is a running count.
-    fn overlaps(&self, new: &Access, on: TableId) -> bool {
+    fn overlaps(&self, [work, new]: [&Access; 2], on: TableId) -> bool {
         let shares_rows = |it: TableId| {
             let adds_or_removes =
                 |of: &Access| of.inserts.contains(&it) || of.deletes.contains(&it);
-            it != on && new.writes(it) && (adds_or_removes(new) || adds_or_removes(&self.access))
+            it != on && new.writes(it) && (adds_or_removes(new) || adds_or_removes(work))
         };
-        let mut columns = new.updates.intersection(&self.access.updates);
-        self.access.written().any(shares_rows) || columns.any(|it| it.0 != on || self.accumulates())
+        let mut columns = new.updates.intersection(&work.updates);
+        work.written().any(shares_rows) || columns.any(|it| it.0 != on || self.accumulates())
     }
 
     /// Whether it sets a column from that column's own value.
@@ -235,6 +294,28 @@ impl LastTrigger {
             ObjectKind::VirtualTable => !is_replaced,
             _ => true,
         })
+    }
+}
+
+/// Adds to `carried` the writes to copies that some `writes` lead to, by way of the converting triggers among `all`.
+fn carry(writes: &Access, all: &[LastTrigger], links: &Links, carried: &mut Access) {
+    for forward in all.iter().filter(|it| it.converts) {
+        let (table, access) = (forward.stored.table, &forward.access);
+        let set = writes.updates.iter().filter(|it| it.0 == table && forward.reads.contains(it));
+        let set = Vec::from_iter(set);
+        // A trigger may copy the whole row, of which only the columns that were set count.
+        let linked =
+            links.all().filter(|[from, to]| set.contains(&from) && forward.lasting.contains(to));
+        let linked = Vec::from_iter(linked.map(|[_, to]| to));
+        let fires = match forward.fired_by {
+            Write::Insert => writes.inserts.contains(&table),
+            Write::Update => !set.is_empty(),
+            Write::Delete => writes.deletes.contains(&table),
+        };
+        if fires && linked.is_empty() {
+            carried.add(access);
+        }
+        carried.updates.extend(linked);
     }
 }
 
@@ -273,15 +354,20 @@ fn may_use_dropped<'a>(last: &'a Schema, next: &Schema) -> Vec<&'a Object> {
     last.objects.iter().filter(may_use_one).collect()
 }
 
-/// A trigger's template with only its writes to what `next` drops. `names` are those of `last`.
-fn dropped_part(template: &str, names: &Names, [last, next]: [&Schema; 2]) -> Option<String> {
+/// A trigger's template with only its writes to the columns that it `keeps`. `names` are those of `last`.
+fn part(
+    template: &str,
+    names: &Names,
+    last: &Schema,
+    keeps: &dyn Fn(Place) -> bool,
+) -> Option<String> {
     let unmarked = |name: &str| Tokens::new(&names.render(&crate::sql::quote(name))).name(0);
     TriggerText::read(template).only(|table, column| {
         last.table_named(&unmarked(table)).is_some_and(|table| match column {
             Some(column) => {
-                named(table, &unmarked(column)).is_some_and(|it| !has(next, (table.id, it.id)))
+                named(table, &unmarked(column)).is_some_and(|it| keeps((table.id, it.id)))
             }
-            None => next.table(table.id).is_none(),
+            None => table.columns.iter().all(|it| keeps((table.id, it.id))),
         })
     })
 }

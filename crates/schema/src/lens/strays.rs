@@ -3,6 +3,8 @@
 //! Publishing refuses a release that makes such writes possible, unless it abandons them. Earlier
 //! versions of Tidewater didn't, so the client's lens also has triggers that refuse the writes.
 
+mod keys;
+
 use super::former_rules::FormerRules;
 use super::kept_up::{captured, triggered};
 use crate::App;
@@ -167,10 +169,11 @@ pub fn unabandoned(
     Ok(moves)
 }
 
-/// The triggers that refuse a client's strays.
+/// The triggers that refuse a client's strays, and the changes of [keys] that would part a row from its copy.
 pub fn guards(app: &App, versions @ [_, client]: [&AppVersion; 2]) -> Result<Vec<Entry>> {
     let guards = Stray::all(app, versions)?.into_iter().map(|it| it.guard(client));
-    Ok(BTreeMap::from_iter(guards.map(|it| (it.name.clone(), it))).into_values().collect())
+    let guards = BTreeMap::from_iter(guards.map(|it| (it.name.clone(), it)));
+    Ok(keys::guards(app, versions)?.into_iter().chain(guards.into_values()).collect())
 }
 
 /// The heirs that triggers with this access don't fill from the column.

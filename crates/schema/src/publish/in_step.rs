@@ -1,18 +1,23 @@
 //! Refuses a release after which an original and its copy would fall out of step, though triggers are
 //! there to pass on an older client's writes. [`super::successors`] refuses one that has no such triggers.
 
+mod corrections;
+
+pub use corrections::check_corrections;
+
 use super::successors::{is_named, options};
 use super::trial::{Missed, Trial};
 use super::{Migration, Mistake};
 use crate::App;
 use crate::departures::{Departure, Place, has, name_of};
-use crate::effects::Write;
-use crate::lens::{FormerTriggers, Stray, unabandoned, unreturned};
-use crate::links::Links;
+use crate::effects::{Write, table_of};
+use crate::lens::{Stray, unabandoned, unreturned};
 use crate::plan::{FIRES_FORMER_TRIGGERS, Plan};
-use std::collections::{BTreeMap, BTreeSet};
+use crate::sql::insert::Insert;
+use crate::sql::trigger::TriggerText;
+use std::collections::BTreeSet;
 use tidewater_model::planted::planted;
-use tidewater_model::schema::AppVersion;
+use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{Result, TableId, Version};
 
 /// A reason to refuse the release, unless it abandons the writes to an original.
@@ -86,7 +91,11 @@ impl<'a> Release<'a> {
             true => unabandoned(app, [newest, client], app.kept_copies([client, previous])?)?,
             false => Vec::new(),
         };
-        copies.iter_mut().for_each(|it| it.heirs.retain(|it, _| has(&newest.schema, *it)));
+        for Departure { from, heirs, .. } in &mut copies {
+            heirs.retain(|it, _| {
+                has(&newest.schema, *it) && !is_log(&previous.schema, it.0, from.0)
+            });
+        }
         copies.retain(|it| !it.heirs.is_empty() && now.iter().all(|moved| moved.from != it.from));
         copies.retain(|it| self.bears_on(it));
 
@@ -106,8 +115,7 @@ impl<'a> Release<'a> {
 
     fn may_end_a_conversion(&self) -> bool {
         let schema = &self.previous.schema;
-        let mut triggers =
-            schema.objects.iter().filter_map(|it| crate::effects::table_of(schema, it));
+        let mut triggers = schema.objects.iter().filter_map(|it| table_of(schema, it));
         !self.changed.is_empty() && triggers.next().is_some()
     }
 
@@ -217,34 +225,24 @@ impl<'a> Release<'a> {
     }
 }
 
-/// Refuses a migration that changes a copy, and not the original which triggers keep in step with it. Only its
-/// outcome tells such a statement from one that copies the original once more.
-pub fn check_corrections(app: &App, formers: &[FormerTriggers]) -> Result<(), Mistake> {
-    let Some([previous, newest]) = app.steps(Version(app.newest().0 - 1), app.newest()).next()
-    else {
-        return Ok(());
-    };
-    let effects = app.effects(newest.version)?;
-    for last in formers.iter().map(|it| &it.last) {
-        let (links, mut copies) = (Links::of(&last.schema), BTreeMap::<Place, Vec<Place>>::new());
-        for [from, to] in links.all().filter(|[from, to]| links.has(*to, *from)) {
-            if !has(&newest.schema, from) && has(&newest.schema, to) && effects.writes(to.0) {
-                copies.entry(from).or_default().push(to);
-            }
-        }
-        for (from, heirs) in &copies {
-            let trial = Trial::new(app, last, *from, heirs, copies.len());
-            if let Some(row) = trial.and_then(|it| it.corrected_row([&previous, &newest])) {
-                return Err(Mistake::new(format!(
-                    "version {} is live and would not see what this file writes to {} in a row such as \
-                     {row}, since triggers pass only clients' writes back to what it reads. Make the \
-                     change as a client, or publish with --retire-before {}",
-                    last.version,
-                    name_of(&newest.schema, heirs[0], false).unwrap_or_default(),
-                    last.version.next()
-                )));
+/// Whether a table only gets a further row at each write to its `source`, and passes nothing back.
+fn is_log(schema: &Schema, table: TableId, source: TableId) -> bool {
+    let mut is_appended = false;
+    for (on, object) in schema.objects.iter().filter_map(|it| Some((table_of(schema, it)?, it))) {
+        let TriggerText { tokens, steps, fired_by, .. } = TriggerText::read(&object.sql);
+        for step in steps {
+            let target = step.target.and_then(|it| schema.table_named(&it.1)).map(|it| it.id);
+            let appends = Insert::at(&tokens, step.span.start)
+                .is_some_and(|it| it.on_conflict.is_none() && it.source.end == step.span.end);
+            if on.id == table && target == Some(source) {
+                return false;
+            } else if on.id == source && target == Some(table) && fired_by != Write::Delete {
+                if !appends {
+                    return false;
+                }
+                is_appended |= fired_by == Write::Update;
             }
         }
     }
-    Ok(())
+    is_appended
 }

@@ -2,6 +2,7 @@
 
 mod bursts;
 mod changes;
+mod contractions;
 mod differential;
 mod earlier;
 mod fleet;

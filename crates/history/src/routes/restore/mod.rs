@@ -38,6 +38,7 @@
 pub mod control;
 mod copies;
 mod doubts;
+mod dropped;
 mod files;
 mod followers;
 mod identity;
@@ -146,6 +147,8 @@ pub(super) async fn post(
         let read = control.router().sql(&name, Some(past.db), read, Forward::Allowed).await?;
         let restore = move |shared: &Shared| {
             let without_releases = &options.without_releases;
+            let current = || wait(at_least(&shared.lake, past.db, read.reply.position.lsn));
+            let tables = dropped::stored_names(shared, current, tables)?;
             let scope = &Scope { tables, only_deleted: options.only_deleted };
             let listed = options.limit.unwrap_or(LEFT_ROWS).min(super::diff::MOST_ROWS);
             let undo = upgrade.as_ref().map(|upgrade| Undo {
@@ -276,7 +279,7 @@ impl Job<'_> {
                 Err(error) => return Err(error),
             },
         };
-        reply::name_dropped_tables(self.source.shared, &current, &mut summary.tables)?;
+        dropped::name_tables(self.source.shared, &current, &mut summary.tables)?;
         let is_listed = self.options.limit.is_some();
         let mut reply = json!({
             "restored": json::state(past),
@@ -337,6 +340,7 @@ impl Job<'_> {
         {
             doubts.extend(undo::reversed(self.source, (&files.state, release), &summary)?);
         }
+        dropped::name_doubts(self.source.shared, &files.state, &mut doubts)?;
         *self.doubts.lock() = doubts::mark_accepted(doubts, &self.options.accept);
         Ok(summary)
     }

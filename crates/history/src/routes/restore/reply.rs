@@ -2,37 +2,15 @@
 
 use crate::releases::ReleaseReport;
 use crate::routes::json;
-use crate::{Shared, tables};
 use serde_json::{Value, json};
 use tidewater_lake::Database;
 use tidewater_model::changes::Op;
-use tidewater_model::{Code, Error, Result, ValueRef, Version};
+use tidewater_model::{Code, Error, ValueRef, Version};
 use tidewater_schema::sql::commas;
 use tidewater_transfer::{Difference, TableSummary, is_same};
 
 /// How the stored names of dropped tables and columns begin.
 const HIDDEN: &str = "__hidden__";
-
-/// A table that only older versions have is stored under a name that nobody knows.
-pub fn name_dropped_tables(
-    shared: &Shared,
-    state: &Database,
-    changed: &mut [TableSummary],
-) -> Result<()> {
-    for table in changed.iter_mut().filter(|it| it.table.starts_with(HIDDEN)) {
-        let Some(app) = &shared.release(state.app, state.version)?.app else { break };
-        let stored =
-            tables::stored(Some(app), state)?.into_iter().find(|it| it.name == table.table);
-        let named = tables::as_last_named(Some(app), state.version)?;
-        let both = stored.and_then(|it| Some((named.iter().find(|last| last.id == it.id)?, it)));
-        table.table = format!("{} (dropped)", both.as_ref().map_or("a table", |it| &it.0.name));
-        for (last, stored) in both.iter().flat_map(|it| it.0.columns.iter().zip(&it.1.columns)) {
-            let column = table.columns.iter_mut().find(|it| **it == stored.name);
-            column.into_iter().for_each(|it| it.clone_from(&last.name));
-        }
-    }
-    Ok(())
-}
 
 pub fn table(table: &TableSummary, is_listed: bool) -> Value {
     let TableSummary { table: name, inserted, updated, deleted, left_out, listed, .. } = table;

@@ -5,6 +5,7 @@ cases! {
     loss_restore_replays_a_release_that_filled_blanks,
     stop_undo_keeps_damage_beside_a_redefined_column,
     stop_undo_keeps_damage_once_a_column_in_its_where_is_dropped,
+    stop_undo_that_a_restore_prints_names_a_dropped_table_and_fails,
     wrong_restore_keeps_a_stored_value_whose_virtual_input_has_a_new_formula,
     wrong_undo_gives_a_row_a_stranger_in_a_table_that_a_later_release_remade,
     wrong_undo_is_silent_about_a_wiped_column_with_a_new_constraint,
