@@ -11,13 +11,19 @@ import sys
 
 from harness import cluster, finish, now
 
-EXPAND = "CREATE TABLE tasks(id INTEGER PRIMARY KEY, title TEXT); INSERT INTO tasks SELECT * FROM jobs;" + "".join(
-    f"""CREATE TRIGGER {a}_i AFTER INSERT ON {a} BEGIN INSERT OR IGNORE INTO {b} VALUES (new.id, new.title); END;
+EXPAND = (
+    "CREATE TABLE tasks(id INTEGER PRIMARY KEY, title TEXT); INSERT INTO tasks SELECT * FROM jobs;"
+    + "".join(
+        f"""CREATE TRIGGER {a}_i AFTER INSERT ON {a} BEGIN INSERT OR IGNORE INTO {b} VALUES (new.id, new.title); END;
 CREATE TRIGGER {a}_u AFTER UPDATE ON {a} BEGIN UPDATE {b} SET title = new.title WHERE id = old.id; END;
 CREATE TRIGGER {a}_d AFTER DELETE ON {a} BEGIN DELETE FROM {b} WHERE id = old.id; END;"""
-    for a, b in [("jobs", "tasks"), ("tasks", "jobs")]
+        for a, b in [("jobs", "tasks"), ("tasks", "jobs")]
+    )
 )
-CONTRACT = "".join(f"DROP TRIGGER {it};" for it in re.findall(r"TRIGGER (\w+)", EXPAND)) + "DROP TABLE jobs"
+CONTRACT = (
+    "".join(f"DROP TRIGGER {it};" for it in re.findall(r"TRIGGER (\w+)", EXPAND))
+    + "DROP TABLE jobs"
+)
 
 with cluster() as c:
     c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, title TEXT)")
@@ -31,4 +37,7 @@ with cluster() as c:
     restored.check_returncode()
     [command] = re.findall(r": tidewater (db restore .*)", restored.stdout)
     undone = c.cli(*shlex.split(command))
-    finish(undone.returncode == 0 and not c.rows("acme", "SELECT * FROM tasks"), f"`{command}` gave: {' '.join(undone.stderr.split())}")
+    finish(
+        undone.returncode == 0 and not c.rows("acme", "SELECT * FROM tasks"),
+        f"`{command}` gave: {' '.join(undone.stderr.split())}",
+    )

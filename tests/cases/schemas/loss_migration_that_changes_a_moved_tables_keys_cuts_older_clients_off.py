@@ -11,13 +11,19 @@ import sys
 
 from harness import Failure, cluster, finish
 
-EXPAND = "CREATE TABLE items(sku TEXT PRIMARY KEY, stock INTEGER); INSERT INTO items SELECT * FROM parts;" + "".join(
-    f"""CREATE TRIGGER {a}_i AFTER INSERT ON {a} BEGIN INSERT OR IGNORE INTO {b} VALUES (new.sku, new.stock); END;
+EXPAND = (
+    "CREATE TABLE items(sku TEXT PRIMARY KEY, stock INTEGER); INSERT INTO items SELECT * FROM parts;"
+    + "".join(
+        f"""CREATE TRIGGER {a}_i AFTER INSERT ON {a} BEGIN INSERT OR IGNORE INTO {b} VALUES (new.sku, new.stock); END;
 CREATE TRIGGER {a}_u AFTER UPDATE ON {a} BEGIN UPDATE {b} SET sku = new.sku, stock = new.stock WHERE sku = old.sku; END;
 CREATE TRIGGER {a}_d AFTER DELETE ON {a} BEGIN DELETE FROM {b} WHERE sku = old.sku; END;"""
-    for a, b in [("parts", "items"), ("items", "parts")]
+        for a, b in [("parts", "items"), ("items", "parts")]
+    )
 )
-CONTRACT = "".join(f"DROP TRIGGER {it};" for it in re.findall(r"TRIGGER (\w+)", EXPAND)) + "DROP TABLE parts"
+CONTRACT = (
+    "".join(f"DROP TRIGGER {it};" for it in re.findall(r"TRIGGER (\w+)", EXPAND))
+    + "DROP TABLE parts"
+)
 
 with cluster() as c:
     c.publish("stock", 1, "CREATE TABLE parts(sku TEXT PRIMARY KEY, stock INTEGER)")
@@ -26,7 +32,9 @@ with cluster() as c:
     c.publish("stock", 2, EXPAND)
     c.publish("stock", 3, CONTRACT)
     try:
-        c.publish("stock", 4, "" if "--control" in sys.argv else "UPDATE items SET sku = upper(sku)")
+        c.publish(
+            "stock", 4, "" if "--control" in sys.argv else "UPDATE items SET sku = upper(sku)"
+        )
     except Failure as failure:
         finish(failure.is_clear_refusal, f"it was refused with {failure}")
     c.rows("acme/schema/4", "SELECT * FROM items")

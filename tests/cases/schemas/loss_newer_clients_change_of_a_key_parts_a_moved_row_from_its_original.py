@@ -12,13 +12,19 @@ import sys
 
 from harness import Failure, cluster, finish
 
-EXPAND = "CREATE TABLE items(sku TEXT PRIMARY KEY, stock INTEGER); INSERT INTO items SELECT * FROM parts;" + "".join(
-    f"""CREATE TRIGGER {a}_i AFTER INSERT ON {a} BEGIN INSERT OR IGNORE INTO {b} VALUES (new.sku, new.stock); END;
+EXPAND = (
+    "CREATE TABLE items(sku TEXT PRIMARY KEY, stock INTEGER); INSERT INTO items SELECT * FROM parts;"
+    + "".join(
+        f"""CREATE TRIGGER {a}_i AFTER INSERT ON {a} BEGIN INSERT OR IGNORE INTO {b} VALUES (new.sku, new.stock); END;
 CREATE TRIGGER {a}_u AFTER UPDATE OF stock ON {a} BEGIN UPDATE {b} SET stock = new.stock WHERE sku = new.sku; END;
 CREATE TRIGGER {a}_d AFTER DELETE ON {a} BEGIN DELETE FROM {b} WHERE sku = old.sku; END;"""
-    for a, b in [("parts", "items"), ("items", "parts")]
+        for a, b in [("parts", "items"), ("items", "parts")]
+    )
 )
-CONTRACT = "".join(f"DROP TRIGGER {it};" for it in re.findall(r"TRIGGER (\w+)", EXPAND)) + "DROP TABLE parts"
+CONTRACT = (
+    "".join(f"DROP TRIGGER {it};" for it in re.findall(r"TRIGGER (\w+)", EXPAND))
+    + "DROP TABLE parts"
+)
 
 with cluster() as c:
     c.publish("stock", 1, "CREATE TABLE parts(sku TEXT PRIMARY KEY, stock INTEGER)")
@@ -30,7 +36,10 @@ with cluster() as c:
         if "--control" not in sys.argv:
             c.rows("acme/schema/3", "UPDATE items SET sku = 'PUMP'")
     except Failure as failure:
-        finish(failure.is_clear_refusal or failure.code.startswith("SQLITE_CONSTRAINT"), f"it was refused with {failure}")
+        finish(
+            failure.is_clear_refusal or failure.code.startswith("SQLITE_CONSTRAINT"),
+            f"it was refused with {failure}",
+        )
     saved = c.rows("acme/schema/1", "UPDATE parts SET stock = 9 RETURNING *")
     c.manage("PUT", "apps/stock/versions/4", {"sql": "", "retire_before": 3})
     left = c.rows("acme", "SELECT * FROM items")

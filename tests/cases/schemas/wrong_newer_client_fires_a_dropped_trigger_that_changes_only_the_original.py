@@ -15,7 +15,12 @@ STANDARD = """CREATE TRIGGER standard AFTER INSERT ON quotes WHEN new.price IS N
 BEGIN UPDATE quotes SET price = 10 WHERE id = new.id AND price IS NULL; END;"""
 
 with cluster() as c:
-    c.publish("quoting", 1, "CREATE TABLE quotes(id INTEGER PRIMARY KEY, price INTEGER);" + ("" if "--control" in sys.argv else STANDARD))
+    c.publish(
+        "quoting",
+        1,
+        "CREATE TABLE quotes(id INTEGER PRIMARY KEY, price INTEGER);"
+        + ("" if "--control" in sys.argv else STANDARD),
+    )
     c.create("cove", "quoting")
     c.publish("quoting", 2, COPY + TRIGGERS)
     c.publish("quoting", 3, "DROP TRIGGER IF EXISTS standard;" + CONTRACT)
@@ -24,4 +29,7 @@ with cluster() as c:
     [[cents]] = c.rows("cove/schema/3", "SELECT cents FROM quotes")
     c.rows("cove/schema/1", "UPDATE quotes SET price = price")
     [[later]] = c.rows("cove/schema/3", "SELECT cents FROM quotes")
-    finish((price and price * 100) == cents == later, f"the older client reads {price} pounds and the newest {cents} cents, and {later} after an unchanged save")
+    finish(
+        (price and price * 100) == cents == later,
+        f"the older client reads {price} pounds and the newest {cents} cents, and {later} after an unchanged save",
+    )

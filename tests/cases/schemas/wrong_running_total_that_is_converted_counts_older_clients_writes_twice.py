@@ -19,8 +19,13 @@ SWITCH = "DROP TRIGGER add_up;" + ADD.format("cents", " * 100")
 EARLY, LATE = (SWITCH, "") if "--control" in sys.argv else ("", SWITCH)
 
 with cluster() as c:
-    c.publish("quoting", 1, """CREATE TABLE quotes(id INTEGER PRIMARY KEY, price INTEGER);
-CREATE TABLE lines(id INTEGER PRIMARY KEY, quote INTEGER, amount INTEGER);""" + ADD.format("price", ""))
+    c.publish(
+        "quoting",
+        1,
+        """CREATE TABLE quotes(id INTEGER PRIMARY KEY, price INTEGER);
+CREATE TABLE lines(id INTEGER PRIMARY KEY, quote INTEGER, amount INTEGER);"""
+        + ADD.format("price", ""),
+    )
     c.create("cove", "quoting")
     c.rows("cove", "INSERT INTO quotes VALUES (1, 0)")
     c.publish("quoting", 2, COPY + TRIGGERS + EARLY)
@@ -29,4 +34,7 @@ CREATE TABLE lines(id INTEGER PRIMARY KEY, quote INTEGER, amount INTEGER);""" + 
     c.rows("cove/schema/1", "INSERT INTO lines VALUES (1, 1, 10)")
     [[price]] = c.rows("cove/schema/1", "SELECT price FROM quotes")
     [[cents]] = c.lake("quoting", "SELECT cents FROM quotes")
-    finish([price, cents] == [10, 1000], f"a quote with one line of 10 pounds costs {price} pounds, and {cents} cents for analysts")
+    finish(
+        [price, cents] == [10, 1000],
+        f"a quote with one line of 10 pounds costs {price} pounds, and {cents} cents for analysts",
+    )
