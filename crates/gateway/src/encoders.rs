@@ -1,5 +1,5 @@
 //! The turns at encoding a large reply. A thread that encodes waits for its client, so there are
-//! few, and a client that reads slowly loses its turn once another database's reply needs it.
+//! few, and a reply whose client is slow is finished into memory once another database's needs its turn.
 
 use quick_cache::sync::Cache;
 use std::sync::{Arc, LazyLock};
@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until, timeout};
 
-const TURNS: usize = 128;
+pub const TURNS: usize = 128;
 const TURNS_A_DATABASE: usize = 32;
 /// A reply waits this long before it asks for another's turn, which must have lasted as long.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -46,7 +46,7 @@ impl Turn {
         }
     }
 
-    /// For a reply that is waiting for its client: ends when it must be given up.
+    /// For a reply that is waiting for its client: ends when it must stop waiting.
     pub async fn is_wanted(&self) {
         sleep_until(self.since + PATIENCE).await;
         WANTED.acquire().await.into_iter().for_each(SemaphorePermit::forget);

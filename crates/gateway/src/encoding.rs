@@ -24,7 +24,7 @@ pub enum Encoded {
     Pieces(Pieces),
 }
 
-/// The pieces break off if the memory of `unsent` is revoked, or their turn is wanted.
+/// The pieces break off only if their memory, or that of `unsent`, is revoked.
 pub fn encode(
     message: impl Encode + Send + 'static,
     database: &str,
@@ -57,16 +57,51 @@ async fn send_pieces(
     let (writer, mut written) = mpsc::channel(1);
     let mut out = PieceWriter { piece: Vec::with_capacity(PIECE_BYTES), sender: writer };
     let encoded = workers::run(Priority::Client, move || message.encode(&mut out).and(out.flush()));
+    let mut next = None;
     while let Some(piece) = written.recv().await {
         tokio::select! {
             biased;
-            sent = sender.send(counted_json(piece, &database)) => sent.ok()?,
-            () = turn.is_wanted() => return None,
+            room = sender.reserve() => room.ok()?.send(counted_json(piece, &database)),
+            () = turn.is_wanted() => {
+                next = Some(piece);
+                break;
+            }
         }
     }
+    match next {
+        Some(next) => send_from_memory(next, (written, turn), &database, sender).await?,
+        None => drop(turn),
+    }
     encoded.await.ok()?;
-    drop(turn);
     sender.send(Bytes::new()).await.ok()
+}
+
+/// Frees the turn by taking the rest of the pieces at once. They count as an unread reply until they have left.
+async fn send_from_memory(
+    next: Vec<u8>,
+    (mut written, turn): (mpsc::Receiver<Vec<u8>>, Turn),
+    database: &str,
+    sender: &mpsc::Sender<Bytes>,
+) -> Option<()> {
+    let (unsent, mut pieces) = (Unsent::new(database), vec![next]);
+    unsent.recount(0, PIECE_BYTES);
+    let send = async {
+        while let Some(piece) = written.recv().await {
+            unsent.recount(0, PIECE_BYTES);
+            pieces.push(piece);
+        }
+        drop(turn);
+        for piece in pieces {
+            sender.reserve().await.ok()?.send(counted_json(piece, database));
+            unsent.recount(PIECE_BYTES, 0);
+        }
+        Some(())
+    };
+    tokio::select! {
+        biased;
+        _ = unsent.revoked() => None,
+        sent = send => sent,
+    }
 }
 
 /// It fails if it breaks off, so that no client takes a part for the whole.
@@ -114,5 +149,41 @@ impl Write for PieceWriter {
         let piece = std::mem::take(&mut self.piece);
         let sent = if piece.is_empty() { Ok(()) } else { self.sender.blocking_send(piece) };
         sent.map_err(|_| io::ErrorKind::BrokenPipe.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::TryStreamExt;
+
+    const BYTES: usize = 8 * PIECE_BYTES;
+
+    struct Large;
+
+    impl Encode for Large {
+        fn weight(&self) -> usize {
+            BYTES
+        }
+
+        fn encode(self, out: &mut impl Write) -> io::Result<()> {
+            (0..BYTES / 1024).try_for_each(|_| out.write_all(&[b'x'; 1024]))
+        }
+    }
+
+    #[tokio::test]
+    async fn a_reply_whose_turn_is_wanted_arrives_whole() {
+        let mut replies = Vec::new();
+        // Each has begun before the next is asked for, so the last needs another's turn.
+        for number in 0..=crate::encoders::TURNS {
+            let Encoded::Pieces(mut pieces) = encode(Large, &number.to_string(), None) else {
+                panic!("it is large");
+            };
+            replies.push((pieces.try_next().await.unwrap().unwrap().len(), pieces));
+        }
+        for (first, rest) in replies {
+            let add = async |sum, piece: Bytes| Ok(sum + piece.len());
+            assert_eq!(rest.try_fold(first, add).await.unwrap(), BYTES);
+        }
     }
 }

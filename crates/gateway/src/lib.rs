@@ -27,6 +27,7 @@ mod respond;
 mod revocations;
 mod seats;
 mod socket;
+mod stall;
 mod streams;
 mod telemetry;
 mod tokens;

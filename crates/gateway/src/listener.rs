@@ -25,8 +25,6 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 pub const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
-/// How long a client may leave its reply unread.
-pub const WRITE_STALL_TIME: Duration = Duration::from_secs(60);
 /// Also the limit on a request's headers.
 pub const BUFFER_BYTES: usize = 64 << 10;
 const REFUSAL_TIME: Duration = Duration::from_secs(1);
@@ -111,7 +109,7 @@ async fn opens_with(stream: &mut Stream, opening: &[u8]) -> bool {
 }
 
 pub async fn converse_by_hyper(socket: Stream, door: Arc<Door>, seat: Option<Arc<Seat>>) {
-    let end = socket.abrupt_end();
+    let (end, hang_up) = (socket.abrupt_end(), socket.hang_up());
     let mut http = http1::Builder::new();
     http.timer(Alarm::new()).header_read_timeout(door.idle_time).max_buf_size(BUFFER_BYTES);
     let socket = TokioIo::new(socket);
@@ -119,10 +117,11 @@ pub async fn converse_by_hyper(socket: Stream, door: Arc<Door>, seat: Option<Arc
         Some(seat) => {
             let service = service_fn(|request: hyper::Request<_>| {
                 let request = request.map(RequestBody::new);
-                let (door, seat) = (door.clone(), seat.clone());
+                let (door, seat, hang_up) = (door.clone(), seat.clone(), hang_up.clone());
                 let end = (request.version() == Version::HTTP_10).then(|| end.clone());
                 async move {
-                    let mut response = door.answer(request, seat.clone()).await;
+                    let mut response =
+                        hang_up.watch_during(door.answer(request, seat.clone())).await;
                     // With no chunks and no length, only a reset says that a reply is cut off.
                     if let Some(end) = end.filter(|_| response.size_hint().exact().is_none()) {
                         end.ask_for();

@@ -3,7 +3,7 @@
 //! TCP answers bytes for a closed socket with a reset, which drops all that is still unsent. A client
 //! may well send some as it reads: a ping, or HTTP/2's leave to send more.
 
-use crate::listener::WRITE_STALL_TIME;
+use crate::stall::WRITE_STALL_TIME;
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;

@@ -1,9 +1,10 @@
 //! A client's connection while a task has it, and how it passes to an edge's loop and back.
 
 use crate::handshake::Tls;
-use crate::listener::WRITE_STALL_TIME;
 use crate::seats::Seat;
+use crate::stall::{RETRY_EVERY, Stall};
 use bytes::{Buf, BytesMut};
+use futures::FutureExt;
 use socket2::SockRef;
 use std::io::{self, IoSlice};
 use std::os::fd::AsFd;
@@ -11,14 +12,15 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use std::time::{Duration, Instant};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 use tokio_rustls::rustls;
 use tokio_rustls::server::TlsStream;
 
 const READ_AHEAD_BYTES: usize = 2 << 10;
+const LOOK_FOR_A_HANG_UP_EVERY: Duration = Duration::from_millis(250);
 const UNSENT_BYTES: u32 = 32 << 10;
 
 /// A connection that nobody is watching: its socket, its TLS, and what has been decrypted and not used.
@@ -35,6 +37,29 @@ pub struct AbruptEnd(Arc<AtomicBool>);
 /// way don't count, so a long link is as fast as before.
 #[derive(Clone, Default)]
 pub struct UnsentLimit(Arc<AtomicBool>);
+
+/// Ends a connection whose client hangs up while it waits for a reply. Hyper sees that by itself only if the
+/// client has sent nothing more. But it flushes the socket whenever its task is woken, and that can fail.
+#[derive(Clone, Default)]
+pub struct HangUp(Arc<AtomicBool>);
+
+impl HangUp {
+    pub async fn watch_during<T>(&self, answer: impl Future<Output = T>) -> T {
+        let watch = async {
+            loop {
+                sleep(LOOK_FOR_A_HANG_UP_EVERY).await;
+                self.0.store(true, Relaxed);
+            }
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = answer => answer,
+            never = watch => never,
+        };
+        self.0.store(false, Relaxed);
+        answer
+    }
+}
 
 impl AbruptEnd {
     pub fn ask_for(&self) {
@@ -57,7 +82,7 @@ impl UnsentLimit {
     }
 }
 
-/// A TCP connection whose writes fail once its client has read nothing for [`WRITE_STALL_TIME`].
+/// A TCP connection whose writes fail once its client has [stopped reading](Stall).
 pub struct ClientSocket {
     tcp: TcpStream,
     abrupt_end: AbruptEnd,
@@ -65,13 +90,17 @@ pub struct ClientSocket {
     resets: bool,
     /// Until it has been applied.
     unsent_limit: Option<UnsentLimit>,
-    stall: Option<Pin<Box<Sleep>>>,
+    hang_up: HangUp,
+    stall: Stall,
+    /// Set while the socket is full.
+    retry: Option<Pin<Box<Sleep>>>,
 }
 
 impl ClientSocket {
     pub fn new(tcp: TcpStream, seat: Option<&Seat>) -> Self {
         let unsent_limit = seat.map(|seat| seat.unsent_limit.clone());
-        Self { tcp, abrupt_end: AbruptEnd::default(), resets: false, unsent_limit, stall: None }
+        let (abrupt_end, hang_up, stall) = Default::default();
+        Self { tcp, abrupt_end, resets: false, unsent_limit, hang_up, stall, retry: None }
     }
 
     fn reset_on_close(&mut self, resets: bool) -> io::Result<()> {
@@ -85,17 +114,41 @@ impl ClientSocket {
     fn poll_send(
         &mut self,
         cx: &mut Context<'_>,
-        send: impl FnOnce(Pin<&mut TcpStream>, &mut Context<'_>) -> Poll<io::Result<usize>>,
+        slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         self.reset_on_close(self.abrupt_end.0.load(Relaxed))?;
         self.unsent_limit.take_if(|limit| limit.apply_if_asked(&self.tcp));
-        if let Poll::Ready(sent) = send(Pin::new(&mut self.tcp), cx) {
-            self.stall = None;
-            return Poll::Ready(sent);
+        let sent = match Pin::new(&mut self.tcp).poll_write_vectored(cx, slices) {
+            Poll::Ready(sent) => sent,
+            Poll::Pending => ready!(self.poll_retries(cx, slices)),
+        };
+        (self.stall, self.retry) = Default::default();
+        Poll::Ready(sent)
+    }
+
+    fn poll_retries(
+        &mut self,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        loop {
+            ready!(
+                self.retry.get_or_insert_with(|| Box::pin(sleep(RETRY_EVERY))).as_mut().poll(cx)
+            );
+            self.retry = None;
+            match SockRef::from(&self.tcp).send_vectored(slices) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                sent => return Poll::Ready(sent),
+            }
+            if self.stall.is_over_after(false, true, Instant::now()) {
+                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+            }
         }
-        let stall = self.stall.get_or_insert_with(|| Box::pin(sleep(WRITE_STALL_TIME)));
-        ready!(stall.as_mut().poll(cx));
-        Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
+    }
+
+    fn has_hung_up(&self) -> bool {
+        let ready = self.tcp.ready(Interest::READABLE).now_or_never();
+        matches!(ready, Some(Ok(ready)) if ready.is_read_closed())
     }
 }
 
@@ -115,7 +168,7 @@ impl AsyncWrite for ClientSocket {
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.poll_send(cx, |tcp, cx| tcp.poll_write(cx, bytes))
+        self.poll_send(cx, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -123,7 +176,7 @@ impl AsyncWrite for ClientSocket {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.poll_send(cx, |tcp, cx| tcp.poll_write_vectored(cx, slices))
+        self.poll_send(cx, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -131,7 +184,10 @@ impl AsyncWrite for ClientSocket {
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
+        Poll::Ready(match self.hang_up.0.load(Relaxed) && self.has_hung_up() {
+            true => Err(io::ErrorKind::ConnectionAborted.into()),
+            false => Ok(()),
+        })
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -174,11 +230,19 @@ impl Stream {
         Self { unread: BytesMut::new(), link: Link::Secure(Box::new(socket)) }
     }
 
-    pub fn abrupt_end(&self) -> AbruptEnd {
+    fn socket(&self) -> &ClientSocket {
         match &self.link {
-            Link::Plain(socket) => socket.abrupt_end.clone(),
-            Link::Secure(socket) => socket.get_ref().0.abrupt_end.clone(),
+            Link::Plain(socket) => socket,
+            Link::Secure(socket) => socket.get_ref().0,
         }
+    }
+
+    pub fn abrupt_end(&self) -> AbruptEnd {
+        self.socket().abrupt_end.clone()
+    }
+
+    pub fn hang_up(&self) -> HangUp {
+        self.socket().hang_up.clone()
     }
 
     /// Adds to [`Stream::unread`], and returns how much.

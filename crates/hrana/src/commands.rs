@@ -58,9 +58,16 @@ pub(crate) struct Expansion {
     /// The part of that which is copies of stored SQL.
     pub copied_bytes: usize,
     statements: usize,
+    pub arguments: usize,
+    /// Past this, stored SQL is only measured, and the commands are of no use.
+    pub most_copied_bytes: Option<usize>,
 }
 
 impl Expansion {
+    pub fn is_only_measured(&self) -> bool {
+        self.most_copied_bytes.is_some_and(|most| self.copied_bytes > most)
+    }
+
     pub fn command(&mut self, request: read::Request, stored: &StoredSql) -> Result<Command> {
         let read::Request { kind, stmt, batch, sql, sql_id, .. } = request;
         Ok(match kind {
@@ -85,6 +92,7 @@ impl Expansion {
 
     pub fn statement(&mut self, stmt: read::Stmt, stored: &StoredSql) -> Result<Statement> {
         let (args, named) = (stmt.args.unwrap_or_default(), stmt.named_args.unwrap_or_default());
+        self.arguments += args.len() + 2 * named.len();
         Ok(Statement {
             sql: self.sql(stmt.sql, stmt.sql_id, stored)?,
             args: args.into_iter().map(|arg| arg.0).collect(),
@@ -94,14 +102,17 @@ impl Expansion {
     }
 
     fn sql(&mut self, sql: Option<String>, id: Option<i32>, stored: &StoredSql) -> Result<String> {
-        let sql = match (sql, id) {
-            (Some(sql), None) => sql,
-            (None, Some(id)) => stored.texts.get(&id).cloned().ok_or_else(|| {
+        let stored = match (sql, id) {
+            (Some(sql), None) => return self.count(&sql, false).map(|()| sql),
+            (None, Some(id)) => stored.texts.get(&id).ok_or_else(|| {
                 malformed(format_args!("no SQL is stored as sql_id {id}: send store_sql first"))
             })?,
             _ => return Err(malformed("give exactly one of `sql` and `sql_id`")),
         };
-        self.count(&sql, id.is_some()).map(|()| sql)
+        match self.is_only_measured() {
+            true => self.add(stored.len(), true).map(|()| String::new()),
+            false => self.count(stored, true).map(|()| stored.clone()),
+        }
     }
 
     /// Checks a statement's text, which may be a copy of one that was stored.
@@ -112,8 +123,12 @@ impl Expansion {
                 "the SQL holds a NUL character: remove it, or pass that text as an argument";
             return Err(Code::BadRequest.error(message));
         }
-        self.sql_bytes += sql.len();
-        self.copied_bytes += if is_copy { sql.len() } else { 0 };
+        self.add(sql.len(), is_copy)
+    }
+
+    fn add(&mut self, bytes: usize, is_copy: bool) -> Result<()> {
+        self.sql_bytes += bytes;
+        self.copied_bytes += if is_copy { bytes } else { 0 };
         self.statements += 1;
         if self.sql_bytes > REQUEST_BYTES || self.statements > STATEMENTS {
             return Err(Code::TooLarge.error(format!(
@@ -147,4 +162,13 @@ fn condition(cond: read::Cond, own_step: usize) -> Result<Condition> {
         CondKind::Or => Condition::Or(all(cond.conds)?),
         CondKind::IsAutocommit => Condition::IsAutocommit,
     })
+}
+
+#[test]
+fn stored_sql_is_only_measured_past_the_limit() {
+    let stored = StoredSql { texts: [(1, "x".repeat(60))].into(), bytes: 60 };
+    let mut expansion = Expansion { most_copied_bytes: Some(100), ..Expansion::default() };
+    let copies = [(); 4].map(|()| expansion.sql(None, Some(1), &stored).unwrap().len());
+    assert_eq!((copies, expansion.copied_bytes), ([60, 60, 0, 0], 240));
+    assert!(expansion.is_only_measured());
 }

@@ -73,9 +73,18 @@ pub struct Exchange {
     /// Whether it has a batch with the fields that that client writes.
     has_drivers_fields: bool,
     base_url: Option<String>,
-    /// By how much stored SQL has made the request longer than its body.
+    /// By how much stored SQL and arguments have made the request larger than its body.
     pub copied_bytes: usize,
 }
+
+/// What an argument counts for at least. A body is counted three times, and a value is held twice.
+const ARGUMENT_BYTES: usize = size_of::<tidewater_model::Value>() * 3 / 4;
+
+/// A request that was not read, as its stored SQL comes to this many bytes.
+#[derive(Debug, PartialEq)]
+pub struct Expands(pub usize);
+
+pub type Parsed = Result<(SqlRequest, Exchange)>;
 
 /// Reads a request. `binding` describes where it was sent, and is only called for a baton.
 pub fn parse(
@@ -84,14 +93,40 @@ pub fn parse(
     mark: Option<Mark>,
     batons: &Batons,
     binding: impl FnOnce() -> String,
-) -> Result<(SqlRequest, Exchange)> {
+) -> Parsed {
+    expand(&mut Expansion::default(), (endpoint, json), mark, batons, binding)
+}
+
+/// As [`parse`], but it copies little more than `most_bytes` of stored SQL.
+pub fn parse_within(
+    most_bytes: usize,
+    request: (Endpoint, &[u8]),
+    mark: Option<Mark>,
+    batons: &Batons,
+    binding: impl FnOnce() -> String,
+) -> Result<Parsed, Expands> {
+    let mut expansion = Expansion::default();
+    expansion.most_copied_bytes = Some(most_bytes);
+    match expand(&mut expansion, request, mark, batons, binding) {
+        Ok(_) if expansion.is_only_measured() => Err(Expands(expansion.copied_bytes)),
+        parsed => Ok(parsed),
+    }
+}
+
+fn expand(
+    expansion: &mut Expansion,
+    (endpoint, json): (Endpoint, &[u8]),
+    mark: Option<Mark>,
+    batons: &Batons,
+    binding: impl FnOnce() -> String,
+) -> Parsed {
     let body: Body = read::parse(json)?;
     let stream = body.baton.as_ref().map(|baton| batons.open(baton, &binding())).transpose()?;
     let mut exchange = Exchange::new(endpoint, stream);
-    let (mut expansion, stored) = (Expansion::default(), &exchange.stream.stored);
+    let stored = &exchange.stream.stored;
     let commands = match endpoint {
         Endpoint::Pipeline => {
-            exchange.read_pipeline(required(body.requests, "requests")?, &mut expansion)?
+            exchange.read_pipeline(required(body.requests, "requests")?, expansion)?
         }
         Endpoint::Execute => {
             vec![Command::Execute(expansion.statement(required(body.stmt, "stmt")?, stored)?)]
@@ -100,7 +135,9 @@ pub fn parse(
             vec![expansion.batch(required(body.batch, "batch")?, stored)?]
         }
     };
-    Ok(exchange.start(commands, &expansion, mark))
+    let (request, mut exchange) = exchange.start(commands, expansion, mark);
+    exchange.copied_bytes += (expansion.arguments * ARGUMENT_BYTES).saturating_sub(json.len());
+    Ok((request, exchange))
 }
 
 /// The pipeline that `@libsql/client` sends for `execute`, or for `batch` if there is a `begin`, so that a

@@ -25,13 +25,17 @@ pub(crate) fn row_bytes(result: &std::result::Result<Output, SqlError>) -> usize
     }
 }
 
-/// The size of its messages and of its list of steps, which no count of rows covers.
+/// The size of its messages, its description and its list of steps, which no count of rows covers.
 pub(crate) fn overhead(result: &std::result::Result<Output, SqlError>) -> usize {
     let of = |error: &SqlError| error.code.len() + error.message.len();
     match result {
         Ok(Output::Batch(steps)) => {
             let errors = steps.iter().flatten().filter_map(|step| step.as_ref().err());
             size_of_val(&steps[..]) + errors.map(of).sum::<usize>()
+        }
+        Ok(Output::Describe(Description { params, columns, .. })) => {
+            let names = params.iter().flatten().map(String::len).sum::<usize>();
+            size_of_val(&params[..]) + names + columns.json().len()
         }
         Ok(_) => 0,
         Err(error) => of(error),

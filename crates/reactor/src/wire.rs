@@ -141,6 +141,11 @@ impl Wire {
         Ok(sent)
     }
 
+    /// Has the next [`Wire::flush`] try the socket, which takes some bytes long before the poller says so.
+    pub fn retry_writing(&mut self) {
+        self.is_writable = true;
+    }
+
     pub fn is_flushed(&self) -> bool {
         self.output.is_empty() && !self.tls.as_ref().is_some_and(|tls| tls.wants_write())
     }

@@ -3,8 +3,8 @@
 Each edge has half a core, and the region is offered 85% of what it can serve. For 8 s it gets six times
 that. No edge stands aside, and the region goes on serving all that it can.
 
-Cause: these reads run on workers, where no deadline covers them. An edge runs 256 at once, however few
-cores it has, and that backlog drains only by the 15% to spare.
+Cause: these reads run on workers, where no deadline covered them. An edge ran 256 at once, however few
+cores it had, and that backlog drained only by the 15% to spare.
 
 With --control, there is no burst.
 """

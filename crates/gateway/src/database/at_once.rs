@@ -5,7 +5,7 @@
 
 use super::http::{Call, Next, Posted, Prepared, Whole, needs_python_gate};
 use super::{Answer, Databases, Reply, check_count};
-use crate::admission::has_many_statements;
+use crate::admission::{NO_DATABASE, has_many_statements};
 use crate::headers::{Headers, KeptHead};
 use futures::future::BoxFuture;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use std::time::Instant;
 use tidewater_auth::Recalled;
 use tidewater_catalog::{Aim, Tried, TriedReply};
 use tidewater_model::home::{GroupCall, GroupReply};
+use tidewater_model::memory::MEMORY;
 use tidewater_model::sql::SqlRequest;
 use tidewater_model::{DbId, Error, Result};
 
@@ -51,20 +52,23 @@ impl Databases {
         let sql_bytes = if let Whole::Statements(it) = &body { it.sql_bytes() } else { 0 };
         let is_light = body.bytes().max(sql_bytes) <= LIGHT_BYTES && !needs_python_gate(headers);
         let Some(grant) = grant.filter(|grant| is_light || grant.is_err()) else {
-            return Begun::Later(self.post_later(KeptHead::new(path, headers), body));
+            return self.post_later(KeptHead::new(path, headers), body);
         };
         let (mode, mut body) = (body.mode(), body);
         let next = Call::open(path, headers, grant, mode).and_then(|mut call| {
-            let mut read = match call.read(self, &mut body) {
-                Ok(read) => read,
-                Err(error) => return call.refuse_unread(self, &body, error).map(Next::Reply),
+            let mut read = match call.read(self, &mut body, LIGHT_BYTES) {
+                Ok(Some(read)) => read,
+                Err(error) if !call.may_be_in_transaction(self, &body) => return Err(error),
+                // A task writes out much stored SQL, and finds the reply for a transaction's request.
+                Ok(None) | Err(_) => return Ok(None),
             };
             call.check(headers, &mut read)?;
-            Ok(call.prepare(self, path, headers, read))
+            Ok(Some(call.prepare(self, path, headers, read)))
         });
         match next {
-            Ok(Next::Ask(prepared, request)) => self.aim(prepared, request, now),
-            Ok(Next::Reply(reply)) => Begun::Replied(Ok(reply)),
+            Ok(None) => self.post_later(KeptHead::new(path, headers), body),
+            Ok(Some(Next::Ask(prepared, request))) => self.aim(prepared, request, now),
+            Ok(Some(Next::Reply(reply))) => Begun::Replied(Ok(reply)),
             Err(error) => Begun::Replied(Err(error)),
         }
     }
@@ -85,15 +89,24 @@ impl Databases {
         Begun::Later(Box::pin(async move { prepared.ask(&databases, request, None).await }))
     }
 
-    fn post_later(self: &Arc<Self>, head: Box<KeptHead>, body: Whole<'_>) -> Rest {
+    fn post_later(self: &Arc<Self>, head: Box<KeptHead>, body: Whole<'_>) -> Begun {
+        // The loop can decode arguments faster than tasks begin, so they count until their task has.
+        let mut memory = None;
+        if let Whole::Statements(statements) = &body
+            && let bytes @ LIGHT_BYTES.. = statements.held_bytes()
+            && let Err(error) = memory.insert(MEMORY.claim(NO_DATABASE)).resize(bytes)
+        {
+            return Begun::Replied(Err(error));
+        }
         let (databases, (json, statements)) = match body {
             Whole::Json(json) => (self.clone(), (json.to_vec(), None)),
             Whole::Statements(statements) => (self.clone(), (Vec::new(), Some(statements))),
         };
-        Box::pin(async move {
+        Begun::Later(Box::pin(async move {
+            drop(memory);
             let body = statements.map_or(Whole::Json(&json), Whole::Statements);
             databases.post(&head.path, &head.headers(), Posted::Whole(body)).await
-        })
+        }))
     }
 }
 

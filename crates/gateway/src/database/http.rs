@@ -17,7 +17,9 @@ use bytes::Bytes;
 use tidewater_auth::Grant;
 use tidewater_catalog::{Forward, Tried};
 use tidewater_direct::Mode;
-use tidewater_hrana::http::{Endpoint, Exchange, is_in_transaction, parse, unread};
+use tidewater_hrana::http::{
+    Endpoint, Exchange, Expands, Parsed, is_in_transaction, parse, parse_within, unread,
+};
 use tidewater_hrana::{
     Probe, TextGuard, is_python, is_pythons_replica, may_write_alone, refuse_stray,
 };
@@ -88,14 +90,21 @@ impl Databases {
         let mode = if let Posted::Whole(whole) = &body { whole.mode() } else { None };
         let mut call = Call::open(path, headers, grant.as_ref().map_err(Clone::clone), mode)?;
         let mut read = match body {
-            Posted::Whole(mut body) => match call.read(self, &mut body) {
+            Posted::Whole(mut body) => match call.read_in_task(self, &mut body).await {
                 Ok(read) => read,
-                Err(error) => return call.refuse_unread(self, &body, error),
+                Err(error) => {
+                    let Whole::Json(json) = body else { return Err(error) };
+                    return Box::pin(call.refuse_unread(self, Bytes::copy_from_slice(json), error))
+                        .await;
+                }
             },
             Posted::Arriving(mut body) => {
                 let read = match Box::pin(call.read_arriving(self, &mut body)).await {
                     Ok(read) => read,
-                    Err(error) => return Box::pin(call.refuse_arriving(self, body, error)).await,
+                    Err(error) => {
+                        let json = Box::pin(body.opening()).await;
+                        return Box::pin(call.refuse_unread(self, json, error)).await;
+                    }
                 };
                 // The token may have been revoked by the time that its body has come.
                 self.authority.verify(headers.bearer())?;
@@ -166,20 +175,49 @@ impl Call {
         Ok(Self { endpoint, mode, is_version_3, has_key, target, rights, forward })
     }
 
-    pub fn read(&self, databases: &Databases, body: &mut Whole<'_>) -> Result<Read> {
+    /// `None` if its stored SQL comes to more than `most_bytes`.
+    pub fn read(
+        &self,
+        databases: &Databases,
+        body: &mut Whole<'_>,
+        most_bytes: usize,
+    ) -> Result<Option<Read>> {
+        let (admitted, held) = self.admit(databases, body)?;
+        let parsed = match body {
+            Whole::Json(json) => self.parse_within(most_bytes, databases, json).ok(),
+            Whole::Statements(statements) => Some(statements.take_request()),
+        };
+        parsed.map(|parsed| Read::new(admitted, held, parsed?)).transpose()
+    }
+
+    async fn read_in_task(&self, databases: &Databases, body: &mut Whole<'_>) -> Result<Read> {
+        let (admitted, held) = self.admit(databases, body)?;
+        let parsed = match body {
+            Whole::Json(json) => match self.parse_within(HEAVY_BYTES, databases, json) {
+                Ok(parsed) => parsed,
+                Err(expands) => {
+                    let json = Bytes::copy_from_slice(json);
+                    return Box::pin(self.expand(databases, (admitted, held), json, expands)).await;
+                }
+            },
+            Whole::Statements(statements) => statements.take_request(),
+        };
+        Read::new(admitted, held, parsed?)
+    }
+
+    fn admit(&self, databases: &Databases, body: &Whole<'_>) -> Result<(Admitted, Held<'_>)> {
         let admitted = databases.admission.reserve(&self.target.name)?;
         admitted
             .check(self.target.moment.is_none(), || self.may_be_in_transaction(databases, body))?;
         let mut held = databases.admission.hold(&*self.target.name);
-        held.grow(body.bytes())?;
-        let parsed = match body {
-            Whole::Json(json) => self.parse(databases, json)?,
-            Whole::Statements(statements) => statements.take_request()?,
-        };
-        Read::new(admitted, held, parsed)
+        held.grow(match body {
+            Whole::Json(json) => json.len(),
+            Whole::Statements(statements) => statements.held_bytes(),
+        })?;
+        Ok((admitted, held))
     }
 
-    fn may_be_in_transaction(&self, databases: &Databases, body: &Whole<'_>) -> bool {
+    pub fn may_be_in_transaction(&self, databases: &Databases, body: &Whole<'_>) -> bool {
         let Whole::Json(json) = body else { return false };
         self.target.mark.is_some() || is_in_transaction(json, &databases.batons, || self.binding())
     }
@@ -190,54 +228,64 @@ impl Call {
         let json = body.read(&mut held).await?;
         let is_in_transaction = || self.may_be_in_transaction(databases, &Whole::Json(&json));
         admitted.check(self.target.moment.is_none(), is_in_transaction)?;
-        if json.len() < HEAVY_BYTES {
-            return Read::new(admitted, held, self.parse(databases, &json)?);
+        let bytes = json.len();
+        let parsed = if bytes < HEAVY_BYTES {
+            self.parse_within(HEAVY_BYTES, databases, &json)
+        } else {
+            let (endpoint, mark, json) = (self.endpoint, self.target.mark.clone(), json.clone());
+            let (batons, binding) = (databases.batons.clone(), self.binding());
+            // The body's own count covers that much stored SQL.
+            let parse = move || parse_within(bytes, (endpoint, &json), mark, &batons, || binding);
+            parsing::on_worker(bytes, parse).await
+        };
+        match parsed {
+            Ok(parsed) => Read::new(admitted, held, parsed?),
+            Err(expands) => self.expand(databases, (admitted, held), json, expands).await,
         }
+    }
+
+    fn parse_within(
+        &self,
+        most_bytes: usize,
+        databases: &Databases,
+        json: &[u8],
+    ) -> Result<Parsed, Expands> {
+        let mark = self.target.mark.clone();
+        parse_within(most_bytes, (self.endpoint, json), mark, &databases.batons, || self.binding())
+    }
+
+    /// Writes out much stored SQL on a worker, once there is memory for it.
+    async fn expand(
+        &self,
+        databases: &Databases,
+        (admitted, mut held): (Admitted, Held<'_>),
+        json: Bytes,
+        Expands(bytes): Expands,
+    ) -> Result<Read> {
+        held.grow(bytes)?;
         let (endpoint, mark) = (self.endpoint, self.target.mark.clone());
-        let (batons, binding, bytes) = (databases.batons.clone(), self.binding(), json.len());
+        let (batons, binding) = (databases.batons.clone(), self.binding());
         let parse = move || parse(endpoint, &json, mark, &batons, || binding);
-        Read::new(admitted, held, parsing::on_worker(bytes, parse).await?)
+        let (request, mut exchange) = parsing::on_worker(held.bytes(), parse).await?;
+        exchange.copied_bytes -= bytes;
+        Read::new(admitted, held, (request, exchange))
     }
 
-    fn parse(&self, databases: &Databases, json: &[u8]) -> Result<(SqlRequest, Exchange)> {
-        parse(self.endpoint, json, self.target.mark.clone(), &databases.batons, || self.binding())
-    }
-
-    pub fn refuse_unread(
+    /// A request of a transaction must be read to be refused, since it fails inside its reply.
+    async fn refuse_unread(
         &self,
         databases: &Databases,
-        body: &Whole<'_>,
+        json: Bytes,
         error: Error,
     ) -> Result<Reply> {
-        let (Whole::Json(json), false) = (body, is_overloaded(&error)) else { return Err(error) };
-        let (batons, binding) = (&databases.batons, self.binding());
-        let exchange = unread(self.endpoint, json, self.is_version_3, batons, &binding);
-        self.refuse(databases, exchange, error)
-    }
-
-    async fn refuse_arriving(
-        &self,
-        databases: &Databases,
-        body: RequestBody,
-        error: Error,
-    ) -> Result<Reply> {
-        let json: Bytes = body.opening().await;
-        if json.len() < HEAVY_BYTES {
-            return self.refuse_unread(databases, &Whole::Json(&json), error);
+        let is_plain = || !self.may_be_in_transaction(databases, &Whole::Json(&json));
+        if json.len() < HEAVY_BYTES && (is_overloaded(&error) || is_plain()) {
+            return Err(error);
         }
         let (endpoint, is_version_3, bytes) = (self.endpoint, self.is_version_3, json.len());
         let (batons, binding) = (databases.batons.clone(), self.binding());
         let read = move || unread(endpoint, &json, is_version_3, &batons, &binding);
-        self.refuse(databases, parsing::on_worker(bytes, read).await, error)
-    }
-
-    fn refuse(
-        &self,
-        databases: &Databases,
-        exchange: Option<Exchange>,
-        error: Error,
-    ) -> Result<Reply> {
-        let Some(mut exchange) = exchange else { return Err(error) };
+        let Some(mut exchange) = parsing::in_turn(bytes, read).await else { return Err(error) };
         let results = exchange.refused(error, self.has_key)?;
         Ok(self.reply(databases, exchange, results))
     }

@@ -7,8 +7,8 @@ use super::entrance::{Arrival, Speaks};
 use super::http1::Http1;
 use super::http2::Http2;
 use crate::database::Reply;
-use crate::listener::WRITE_STALL_TIME;
 use crate::seats::Seat;
+use crate::stall::Stall;
 use bytes::BytesMut;
 use std::io;
 use std::sync::Arc;
@@ -71,7 +71,7 @@ pub trait Protocol: Send {
         false
     }
 
-    /// Whether a client that will send no more has thereby called off the requests that are still unread.
+    /// Whether a client that will send no more has thereby called off its requests, unread or not.
     fn ends_at_hang_up(&self) -> bool;
 
     fn reply(&mut self, line: &mut Line, id: u32, reply: Result<Reply>, now: Instant);
@@ -102,8 +102,9 @@ pub struct Connection {
     pub will_send: bool,
     wants_room: bool,
     has_hung_up: bool,
-    /// Since when its client has left the socket full.
-    stalled_since: Option<Instant>,
+    /// TLS can say so with no news from the poller, and says so only once.
+    has_read_its_end: bool,
+    stall: Stall,
     end: Option<End>,
 }
 
@@ -126,7 +127,8 @@ impl Connection {
             will_send: false,
             wants_room: false,
             has_hung_up: false,
-            stalled_since: None,
+            has_read_its_end: false,
+            stall: Stall::default(),
             end: None,
         })
     }
@@ -152,7 +154,7 @@ impl Connection {
     }
 
     fn try_to_read(&mut self, turn: &mut Turn<'_>, scratch: &mut [u8]) -> Result<bool, End> {
-        let mut received = None;
+        let mut received = self.has_read_its_end.then_some(Received::End);
         loop {
             let wants = self.protocol.take_requests(&mut self.line, turn)?;
             self.wants_room = matches!(wants, Wants::Room);
@@ -168,6 +170,8 @@ impl Connection {
                 (Wants::Input, None) => {
                     let before = self.line.wire.input.len();
                     received = Some(self.line.wire.receive(scratch)?);
+                    self.has_read_its_end = received == Some(Received::End);
+                    self.has_hung_up |= self.has_read_its_end;
                     turn.bytes_read = self.line.wire.input.len() - before;
                 }
             }
@@ -209,22 +213,21 @@ impl Connection {
             sent += line.wire.flush()?;
             pieces += 1;
         }
-        let is_flushed = line.wire.is_flushed();
-        let since = self.stalled_since.filter(|_| sent == 0).unwrap_or(now);
-        self.stalled_since = (!is_flushed).then_some(since);
+        if self.stall.is_over_after(sent > 0, !line.wire.is_flushed(), now) {
+            return Err(End::Drop);
+        }
         if self.end.is_none() {
             self.protocol.after_sending(line, now)?;
         }
         Ok(pieces)
     }
 
+    /// If it has anything unsent, [`Connection::send`] must follow.
     pub fn sweep(&mut self, calls: &mut Calls, now: Instant, idle_time: Duration) {
-        let checked = match self.stalled_since {
-            Some(since) if now > since + WRITE_STALL_TIME => Err(End::Drop),
-            _ if self.end.is_some() => Ok(()),
-            _ => self.protocol.check_times(&mut self.line, now, idle_time),
-        };
-        if let Err(end) = checked {
+        self.line.wire.retry_writing();
+        if self.end.is_none()
+            && let Err(end) = self.protocol.check_times(&mut self.line, now, idle_time)
+        {
             self.finish(end, calls);
         }
         // An idle connection keeps no buffers, and a busy one none that a burst has grown.

@@ -28,7 +28,11 @@ use tidewater_reactor::Ticket;
 /// A connection is not read while it has this many requests under way, or this much unsent.
 const REQUESTS: usize = 1024;
 const UNSENT_BYTES: usize = 1 << 20;
-/// The same for their size, until it has had a good token. Admission counts and refuses the requests of such
+/// If none of those ends for this long, they may be waiting for a transaction whose next request is still unread.
+/// It is then read on, to more than admission lets wait for one database.
+const STUCK_TIME: Duration = Duration::from_secs(1);
+const REQUESTS_WHEN_STUCK: usize = 8192;
+/// Nor is it read past this size of requests, until it has had a good token. Admission counts and refuses the requests of such
 /// a token. To stop reading for them would shut out the transaction whose lock they are waiting for.
 const TOKENLESS_BYTES: usize = 16 << 20;
 /// It may have this many even while the loop is crowded, so that no client shuts another out.
@@ -64,6 +68,7 @@ pub struct Direct {
     large_replies: VecDeque<(u32, Body)>,
     memory: Option<Claim>,
     has_had_token: bool,
+    is_stuck: bool,
     opened: Instant,
     /// When it last had a reply, or a message other than a pong.
     heard: Instant,
@@ -94,6 +99,7 @@ impl Direct {
             large_replies: VecDeque::new(),
             memory: None,
             has_had_token: false,
+            is_stuck: false,
             opened: now,
             heard: now,
             busy: now,
@@ -286,7 +292,8 @@ impl Protocol for Direct {
     }
 
     fn has_room(&self, line: &Line, calls: &Calls) -> bool {
-        self.requests.len() < if calls.is_crowded() { OWN_REQUESTS } else { REQUESTS }
+        let most = if self.is_stuck { REQUESTS_WHEN_STUCK } else { REQUESTS };
+        self.requests.len() < if calls.is_crowded() { OWN_REQUESTS } else { most }
             && (self.has_had_token || self.request_bytes < TOKENLESS_BYTES)
             && line.wire.output.len() < UNSENT_BYTES
     }
@@ -387,6 +394,12 @@ impl Protocol for Direct {
         if now >= self.heard.max(self.pinged) + PING_GAP {
             self.pinged = now;
             Message::Ping(&[][..]).put(&mut line.wire.output, None);
+        }
+        let is_waiting =
+            self.has_had_token && self.large_replies.is_empty() && now >= self.busy + STUCK_TIME;
+        self.is_stuck = self.requests.len() >= REQUESTS && (self.is_stuck || is_waiting);
+        if self.is_stuck {
+            line.waker.wake_by_ref();
         }
         self.frames.shrink_to_fit();
         self.count_memory(line, now)

@@ -75,7 +75,7 @@ impl Protocol for Http1 {
                 Started::Replied(reply) => self.reply(line, 0, reply, turn.now),
             }
         }
-        // While it waits, it is read only to see whether its client hangs up. One that sends more is still there.
+        // While it waits, it is read only to see whether its client hangs up. Behind more input, the poller tells that.
         let listens = line.wire.input.is_empty() && !matches!(self.state, State::Replying(..));
         Ok(if listens { Wants::Input } else { Wants::Room })
     }
@@ -85,7 +85,7 @@ impl Protocol for Http1 {
     }
 
     fn ends_at_hang_up(&self) -> bool {
-        false
+        matches!(self.state, State::Waiting(_))
     }
 
     fn reply(&mut self, line: &mut Line, _: u32, reply: Result<Reply>, _: Instant) {

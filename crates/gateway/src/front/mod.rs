@@ -38,6 +38,8 @@ const REQUESTS_OF_A_CONNECTION: usize = 64;
 const REQUESTS_IN_A_TURN: usize = 512;
 /// This much input counts as a request, so that large ones and floods of pings can't lengthen a turn.
 const BYTES_OF_A_REQUEST: usize = 1 << 10;
+/// Requests can cost far more than their size, so no further connection is read once a turn's have taken this long.
+const READING_TIME: Duration = Duration::from_millis(10);
 /// The most pieces of large replies that one connection, and all together, may send in a turn.
 const PIECES_OF_A_CONNECTION: usize = 4;
 const PIECES_IN_A_TURN: usize = 32;
@@ -196,7 +198,7 @@ impl LoopFront {
 
     /// One that has more to bring goes to the back of the queue.
     fn read_connections(&mut self, home_calls: &mut Vec<FrontCall>) {
-        let mut taken = 0;
+        let (mut taken, ends) = (0, Instant::now() + READING_TIME);
         for _ in 0..self.to_read.len() {
             let Some(slot) = self.to_read.pop_front_if(|_| taken < REQUESTS_IN_A_TURN) else {
                 break;
@@ -213,6 +215,9 @@ impl LoopFront {
             }
             if has_more {
                 self.will_read(slot);
+            }
+            if !self.to_read.is_empty() && Instant::now() >= ends {
+                break;
             }
         }
     }

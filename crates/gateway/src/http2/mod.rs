@@ -10,9 +10,10 @@ mod request;
 pub use request::{Answering, Exchange, StreamBody, response};
 
 use crate::door::Door;
-use crate::listener::{BUFFER_BYTES, HANDSHAKE_TIME, WRITE_STALL_TIME};
+use crate::listener::{BUFFER_BYTES, HANDSHAKE_TIME};
 use crate::parting::hear_out;
 use crate::seats::Seat;
+use crate::stall::WRITE_STALL_TIME;
 use places::Places;
 use std::future::{pending, poll_fn};
 use std::io;

@@ -20,7 +20,7 @@ pub struct Places {
     pub door: Arc<Door>,
     pub seat: Option<Arc<Seat>>,
     /// The bytes of replies that the connection has been handed, and has not yet written.
-    pub backlog: Arc<AtomicUsize>,
+    pub backlog: Arc<super::reply::Backlog>,
     /// How much of its requests' bodies has been read.
     pub body_bytes: AtomicU64,
     taken: AtomicUsize,

@@ -4,7 +4,7 @@
 //! wanted, or its client has stopped reading, its stream is reset and the connection goes on.
 
 use crate::admission::NO_DATABASE;
-use crate::listener::WRITE_STALL_TIME;
+use crate::stall::WRITE_STALL_TIME;
 use crate::unsent::{COUNTED_BYTES, Unsent};
 use axum::body::Body;
 use axum::response::Response;
@@ -23,17 +23,24 @@ use tokio::time::timeout;
 
 /// What a connection may hold uncounted.
 const BACKLOG_BYTES: usize = 2 * COUNTED_BYTES;
-/// A client must read this much in each [`WRITE_STALL_TIME`].
 const PIECE_BYTES: usize = 64 << 10;
 
 pub type Respond = h2::server::SendResponse<Piece>;
+
+/// What a connection has yet to write, and how it gets on.
+#[derive(Default)]
+pub struct Backlog {
+    bytes: AtomicUsize,
+    /// What it has written of replies that had to wait. They share the link, so each may get on only seldom.
+    progress: AtomicUsize,
+}
 
 /// Some of a reply. The connection drops it once it has written it.
 pub struct Piece {
     bytes: Bytes,
     length: usize,
-    backlog: Arc<AtomicUsize>,
-    _written: Option<oneshot::Sender<()>>,
+    backlog: Arc<Backlog>,
+    written: Option<oneshot::Sender<()>>,
 }
 
 /// A body that is still to be sent.
@@ -47,7 +54,7 @@ pub fn begin(
     mut respond: Respond,
     response: Response,
     is_head: bool,
-    backlog: &Arc<AtomicUsize>,
+    backlog: &Arc<Backlog>,
 ) -> Option<Rest> {
     let (mut head, mut body) = response.into_parts();
     let (length, is_empty) = (body.size_hint().exact(), is_head || body.is_end_stream());
@@ -58,7 +65,7 @@ pub fn begin(
     head.headers.insert(DATE, crate::respond::with_date(Clone::clone));
     let stream = respond.send_response(hyper::Response::from_parts(head, ()), is_empty);
     let mut stream = stream.ok().filter(|_| !is_empty)?;
-    if length.is_some_and(|length| backlog.load(Relaxed) + length as usize <= BACKLOG_BYTES)
+    if length.is_some_and(|length| backlog.bytes.load(Relaxed) + length as usize <= BACKLOG_BYTES)
         && let Some(frame) = body.frame().now_or_never()
     {
         let (bytes, is_last) = (frame?.ok()?.into_data().ok()?, body.is_end_stream());
@@ -69,7 +76,7 @@ pub fn begin(
 
 impl Rest {
     /// A body that breaks off ends in a reset, so no client takes a part for the whole.
-    pub async fn send(mut self, path: &str, backlog: &Arc<AtomicUsize>) {
+    pub async fn send(mut self, path: &str, backlog: &Arc<Backlog>) {
         let database = path.strip_prefix("/db/").and_then(|rest| rest.split('/').next());
         let unsent = Unsent::new(database.unwrap_or(NO_DATABASE));
         // Larger replies have been counted by whoever made them.
@@ -84,7 +91,7 @@ impl Rest {
         }
     }
 
-    async fn send_pieces(&mut self, backlog: &Arc<AtomicUsize>) -> Option<()> {
+    async fn send_pieces(&mut self, backlog: &Arc<Backlog>) -> Option<()> {
         let (mut bytes, mut has_ended) = (Bytes::new(), false);
         while !(has_ended && bytes.is_empty()) {
             if bytes.is_empty() {
@@ -100,10 +107,22 @@ impl Rest {
             let piece = bytes.split_to(bytes.len().min(PIECE_BYTES));
             let piece = Piece::new(piece, backlog, Some(written));
             self.stream.send_data(piece, has_ended && bytes.is_empty()).ok()?;
-            let is_written = timeout(WRITE_STALL_TIME, is_written);
-            let _ = unless_reset(&mut self.stream, is_written).await?.ok()?;
+            unless_reset(&mut self.stream, backlog.unless_stalled(is_written)).await??;
         }
         Some(())
+    }
+}
+
+impl Backlog {
+    async fn unless_stalled(&self, mut is_written: oneshot::Receiver<()>) -> Option<()> {
+        loop {
+            let before = self.progress.load(Relaxed);
+            match timeout(WRITE_STALL_TIME, &mut is_written).await {
+                Ok(_) => return Some(()),
+                Err(_) if self.progress.load(Relaxed) == before => return None,
+                Err(_) => {}
+            }
+        }
     }
 }
 
@@ -119,15 +138,15 @@ async fn unless_reset<T>(
 }
 
 impl Piece {
-    fn new(bytes: Bytes, backlog: &Arc<AtomicUsize>, written: Option<oneshot::Sender<()>>) -> Self {
-        backlog.fetch_add(bytes.len(), Relaxed);
-        Self { length: bytes.len(), bytes, backlog: backlog.clone(), _written: written }
+    fn new(bytes: Bytes, backlog: &Arc<Backlog>, written: Option<oneshot::Sender<()>>) -> Self {
+        backlog.bytes.fetch_add(bytes.len(), Relaxed);
+        Self { length: bytes.len(), bytes, backlog: backlog.clone(), written }
     }
 }
 
 impl Drop for Piece {
     fn drop(&mut self) {
-        self.backlog.fetch_sub(self.length, Relaxed);
+        self.backlog.bytes.fetch_sub(self.length, Relaxed);
     }
 }
 
@@ -142,5 +161,8 @@ impl Buf for Piece {
 
     fn advance(&mut self, count: usize) {
         self.bytes.advance(count);
+        if self.written.is_some() {
+            self.backlog.progress.fetch_add(count, Relaxed);
+        }
     }
 }

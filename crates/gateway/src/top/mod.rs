@@ -26,8 +26,9 @@ use tidewater_schema::sql::without_values;
 const SLICE: Duration = Duration::from_secs(10);
 const SLICES: u32 = 6;
 const TEXT_BYTES: usize = 2000;
-/// How many of a request's statements are read.
+/// How many of a request's statements are read, and after how much of their text no further one is.
 const STATEMENTS: usize = 16;
+const READ_BYTES: usize = 4000;
 /// Clients put these around their batches, where they say nothing.
 const FRAMING: [&str; 3] = ["BEGIN", "COMMIT", "ROLLBACK"];
 const ANSWER_TIME: Duration = Duration::from_secs(2);
@@ -108,12 +109,19 @@ fn text_of(request: &SqlRequest) -> String {
         };
         one.into_iter().chain(steps.iter().map(|step| &step.statement.sql))
     });
-    let mut texts: Vec<String> = Vec::new();
-    for text in statements.take(STATEMENTS).map(|sql| without_values(sql)) {
+    let (mut texts, mut read): (Vec<String>, Vec<&String>) = Default::default();
+    for sql in statements.take(STATEMENTS) {
+        if read.contains(&sql) {
+            continue;
+        }
+        read.push(sql);
+        let text = without_values(sql);
         if !texts.contains(&text) {
             texts.push(text);
         }
-        if texts.iter().map(String::len).sum::<usize>() >= TEXT_BYTES {
+        if texts.iter().map(String::len).sum::<usize>() >= TEXT_BYTES
+            || read.iter().map(|sql| sql.len()).sum::<usize>() >= READ_BYTES
+        {
             break;
         }
     }

@@ -48,7 +48,8 @@ pub fn without_values(sql: &str) -> String {
 fn written_columns(tokens: &Tokens<'_>, at: usize) -> Vec<usize> {
     let table_end = at + if tokens.is(at + 2, ".") { 4 } else { 2 };
     let list = if tokens.is(at, "SET") {
-        let ends = ["FROM", "WHERE", "RETURNING", "ORDER", "LIMIT", "ON"];
+        // Only malformed SQL has another `SET` first. If that didn't end the list, each would read all the rest.
+        let ends = ["FROM", "WHERE", "RETURNING", "ORDER", "LIMIT", "ON", "SET"];
         tokens.until(at + 1, |at| tokens.is_any(at, &ends))
     } else if tokens.is(at, "INTO") && !tokens.follows(at, &["VACUUM"]) && tokens.is(table_end, "(")
     {
@@ -77,7 +78,14 @@ fn is_value(tokens: &Tokens<'_>, at: usize, is_written_column: bool) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::without_values;
+    use super::*;
+
+    #[test]
+    fn no_list_of_columns_is_read_twice() {
+        let sql = "UPDATE t ".to_owned() + &"SET a = 1, ".repeat(100);
+        let tokens = Tokens::new(&sql);
+        assert_eq!(tokens.all().flat_map(|at| written_columns(&tokens, at)).count(), 100);
+    }
 
     #[test]
     fn no_value_is_left() {
@@ -114,6 +122,7 @@ mod tests {
                 r#"INSERT INTO "t" VALUES ("Ann"), ("Bo") RETURNING "a""#,
                 r#"INSERT INTO "t" VALUES (?) RETURNING ?"#,
             ),
+            (r#"UPDATE t SET SET "a" = 1, "b" = "Bo""#, r#"UPDATE t SET SET "a" = ?, "b" = ?"#),
             ("SELECT 4111x, secret", "SELECT ?"),
             ("SELECT \"Ann", "SELECT ?"),
         ];
