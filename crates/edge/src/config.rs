@@ -31,6 +31,8 @@ pub struct Config {
     pub checkpoint_bytes: u64,
     /// Past this, only small writes go on until a checkpoint has ended.
     pub most_unwritten_bytes: u64,
+    /// The memory for large writes in the log, which this node promises to its groups' leaders.
+    pub large_write_bytes: u64,
     /// A checkpoint also starts once anything has waited this long. It spreads its writes over a part of that.
     pub checkpoint_every: Duration,
     /// The most log that is kept on the disk for members that are catching up. Past it, they need another copy.
@@ -75,6 +77,7 @@ impl Config {
             disk_reserve_bytes: 512 << 20,
             checkpoint_bytes: 256 << 20,
             most_unwritten_bytes: 448 << 20,
+            large_write_bytes: 768 << 20,
             checkpoint_every: Duration::from_secs(120),
             held_log_bytes: 16 << 30,
             chunk_bytes: 256 << 10,

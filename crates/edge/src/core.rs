@@ -15,6 +15,7 @@ use crate::group::Group;
 use crate::handover::Handovers;
 use crate::home::{Home, SlowTurns};
 use crate::leader::Call;
+use crate::log_memory::LogMemory;
 use crate::pages::Eviction;
 use crate::purge::Purging;
 use crate::queue::Queue;
@@ -97,7 +98,7 @@ impl Core {
         let (upgrade_memory, rounds) = (UpgradeMemory::new(&config), Rounds::new(config.loops));
         let (local, mut seeds) = (LocalGroups::default(), StdRng::seed_from_u64(config.raft.seed));
         let (tallies, queued_calls): ([Tally; 9], Tally) = Default::default();
-        let slow_counts = slow_line::Counts::default();
+        let (slow_counts, log_memory): (slow_line::Counts, LogMemory) = Default::default();
         let empty = |raft| {
             let [doubting_folder, slow_requests, sending_groups, rest @ ..] = tallies.clone();
             let [applied_bytes, large_bytes, staged_bytes, failing_disk, groups_led, replicas] =
@@ -117,6 +118,7 @@ impl Core {
                 boot_clock_ahead_by: Duration::ZERO,
                 clock: Default::default(),
                 callers: Default::default(),
+                log_memory: log_memory.clone(),
                 slow_turns: SlowTurns::new(SlowLine::new(config.cores, slow_counts.clone())),
                 wants_checkpoint: false,
                 wants_burst: false,
@@ -487,6 +489,9 @@ impl Core {
         self.env.doubting_folder.set(doubts.into());
         self.groups.values_mut().for_each(|group| group.upkeep(&mut self.env));
         self.tend_slow_turns();
+        self.env.log_memory.upkeep(self.env.now.steady, |(group, id)| {
+            self.groups.get(&group).is_some_and(|it| it.replica.state.staged.contains_key(&id))
+        });
         self.tend_inheritances();
         self.pace_handovers(self.env.raft.has_abdicated());
         self.tend_purge();

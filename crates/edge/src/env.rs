@@ -7,6 +7,7 @@ use crate::clock::Clock;
 use crate::core::Core;
 use crate::group::Group;
 use crate::home::SlowTurns;
+use crate::log_memory::LogMemory;
 use crate::replica::GroupKey;
 use crate::tally::Tally;
 use crate::upgrade_memory::UpgradeMemory;
@@ -119,6 +120,7 @@ pub(crate) struct Env {
     pub applied_bytes: Tally,
     /// What the large writes among that hold of the node's budget of memory.
     pub large_bytes: Tally,
+    pub log_memory: LogMemory,
     pub upgrade_memory: UpgradeMemory,
     /// Whether something is waiting for a checkpoint.
     pub wants_checkpoint: bool,

@@ -16,7 +16,7 @@ use std::time::Duration;
 use tidewater_model::home::{LocalGroups, LocalView};
 use tidewater_model::planted::planted;
 use tidewater_model::{NodeId, Term};
-use tidewater_replication::LogId;
+use tidewater_replication::{LogId, Unfit};
 
 /// How long after a start a group with no leader is expected to get one.
 const AWAIT_LEADER: Duration = Duration::from_secs(15);
@@ -148,6 +148,10 @@ impl Group {
         let copied = std::mem::take(&mut self.replica.new_copied_bytes);
         env.applied_bytes.add(data.len() as u64 + schemas + copied);
         env.large_bytes.add(std::mem::take(&mut self.replica.new_large_bytes) as u64);
+        self.replica
+            .unstaged
+            .drain(..)
+            .for_each(|it| env.log_memory.release((self.replica.id, it)));
         self.give_up_orphans_if_stopped(env);
         self.orphans.committed(env, self.replica.id, id);
         match self.home(env) {
@@ -208,6 +212,19 @@ impl Group {
             Body::Headroom(left) => env.room.report_headroom(id, from, left, env.now.steady),
             Body::ShortOfMemory => env.room.report_memory(id, env.now.steady),
             Body::Behind(is_behind) => env.room.report_behind(id, from, is_behind, env.now.steady),
+            // It could free no memory, so its leader must go on without it.
+            Body::WantsMemory(_) if env.raft.unfit() == Some(Unfit::HungDisk) => {}
+            Body::WantsMemory(request) => {
+                let answer =
+                    request.map(|(item, bytes)| (item, env.ask_for_memory((id, item), bytes)));
+                env.send(from, PeerMessage::new(id, Body::HasMemory(answer)));
+            }
+            Body::HasMemory(answer) => {
+                if let Some(home) = self.home(env) {
+                    let (item, has_room) = *answer;
+                    home.leader.staging.asking.note_answer(from, item, has_room);
+                }
+            }
             Body::Hints(hints) => self.hints.add(hints),
             Body::Prepare(hints) => self.prepare_to_lead(env, from, hints),
             Body::Prepared(_) => self.inheritance.prepared = Some(from),

@@ -41,6 +41,7 @@ mod leaders;
 mod lease;
 mod ledger;
 mod lineage;
+mod log_memory;
 mod mended;
 mod moves;
 mod new_failures;

@@ -48,6 +48,10 @@ pub(crate) enum Body {
     /// From a leader that is about to hand over: pages to fetch now, the most wanted first.
     Prepare(Since<4, Vec<crate::pages::Hint>>),
     Prepared(Since<4, ()>),
+    /// From a leader: the id and size of a large write that it would log.
+    WantsMemory(Since<5, (u64, u64)>),
+    /// That id, and whether the member has room for it.
+    HasMemory(Since<5, (u64, bool)>),
 }
 
 impl PeerMessage {
@@ -63,6 +67,7 @@ impl PeerMessage {
                 false
             }
             Body::Prepare(_) | Body::Prepared(_) => false,
+            Body::WantsMemory(_) | Body::HasMemory(_) => false,
             Body::Offer(offer) => !offer.is_urgent(),
             Body::Copy(_) | Body::Repair { .. } | Body::Hints(_) => true,
         }
@@ -93,6 +98,7 @@ impl PeerMessage {
             Body::Shortage(_) | Body::ShortOfMemory | Body::Headroom(_) | Body::Behind(_) => {
                 "shortage"
             }
+            Body::WantsMemory(_) | Body::HasMemory(_) => "shortage",
             Body::Offer(_) => "move offer",
             Body::Answer { .. } => "move answer",
             Body::Copy(_) | Body::Copied { .. } | Body::Installing(_) => "copy",

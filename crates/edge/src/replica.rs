@@ -10,7 +10,7 @@ use crate::creation::LastImage;
 use crate::entry::{self, Effect, Item};
 use crate::packs::Packs;
 use crate::pages::{Backlog, FileId, PageChange, PageStore};
-use crate::staged::LARGE_WRITE_BYTES;
+use crate::staged::{LARGE_WRITE_BYTES, Staged};
 use crate::state::{Database, Fate, Gone, Hidden, Identity, State};
 use bytes::Bytes;
 use std::collections::BTreeSet;
@@ -50,6 +50,8 @@ pub struct Replica {
     pub departed: Vec<DbId>,
     /// What large writes have come to hold of the node's memory since the group last looked.
     pub new_large_bytes: usize,
+    /// The ids of the items whose last chunks have been applied or dropped, until its group takes them.
+    pub unstaged: Vec<u64>,
     /// The same for other items that were put together from chunks, which the log still holds too.
     pub new_copied_bytes: u64,
     last_image: LastImage,
@@ -97,6 +99,7 @@ impl Replica {
             names,
             departed,
             new_large_bytes: 0,
+            unstaged: Vec::new(),
             new_copied_bytes: 0,
             last_image: LastImage::default(),
         }
@@ -182,8 +185,13 @@ impl Replica {
         Ok(())
     }
 
+    fn take_staged(&mut self, id: u64) -> Staged {
+        self.unstaged.push(id);
+        self.state.staged.remove(&id).unwrap_or_default()
+    }
+
     fn unstage(&mut self, format: u8, id: u64) -> Result<(), Unreadable> {
-        let staged = self.state.staged.remove(&id).unwrap_or_default();
+        let staged = self.take_staged(id);
         match staged.counted_bytes() {
             0 => self.new_copied_bytes += staged.start().len() as u64,
             counted => self.new_large_bytes += counted,
@@ -264,7 +272,7 @@ impl Replica {
             Item::Chunk { id, total, bytes: chunk } => {
                 self.add_chunk(id, bytes.slice_ref(chunk), total as usize);
             }
-            Item::Unstage { id, .. } => drop(self.state.staged.remove(&id)),
+            Item::Unstage { id, .. } => drop(self.take_staged(id)),
             Item::Seal { db, epoch, target } => self.seal(db, epoch, &target),
             Item::Release { db, epoch } => self.release(db, epoch),
             Item::Resume { db, epoch } => _ = self.resume(db, epoch, epoch.next()),

@@ -2,8 +2,8 @@
 
 Promise: beside an open transaction, reads outside a transaction go on.
 
-Cause: the transaction's commit may yet fail the upgrade, as by taking the new table's name, so
-`Home::preview_or_enqueue` in crates/edge/src/home/previews.rs shows nothing of the new version.
+The transaction's commit may yet fail the upgrade, as by taking the new table's name, so nothing of the
+new version can be shown beside it. It is rolled back before the read would be refused.
 """
 
 from edge_kit import Stream, attempt

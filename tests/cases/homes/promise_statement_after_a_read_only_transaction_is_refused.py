@@ -6,8 +6,8 @@ A client reads in a `READONLY` transaction, and another client inserts a row. Th
 
 Promise: T5, that SQL at a home behaves as in SQLite, apart from the listed differences.
 
-Cause: `Home::resume` in crates/edge/src/home/transactions.rs runs the whole request on the old
-snapshot, with `Writes::Locked`, and the engine then fails each statement after the transaction's end.
+Cause: the whole request ran on the old snapshot, where the engine fails each statement after the
+transaction's end.
 
 With --control, the other client's insert comes before the transaction.
 """

@@ -1,8 +1,8 @@
 """A leader that puts off giving a group back misses the gaps between one client's transactions, and then rolls one back.
 
 docs/guarantees.md allows that after a minute, so this is a weak breach.
-Likely cause: `put_off` in crates/replication/src/group/membership.rs only samples `has_unfinished`, and
-holds back no new transaction. With --control, the client pauses for half a second after each COMMIT.
+Cause: the leader only sampled whether it had unfinished work, and held back no new transaction.
+With --control, the client pauses for half a second after each COMMIT.
 """
 
 import sys

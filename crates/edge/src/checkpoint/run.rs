@@ -86,7 +86,10 @@ impl Env {
     /// Whether large writes hold memory that others need, which only a checkpoint frees.
     fn needs_memory_back(&self) -> bool {
         let large_bytes = self.large_bytes.total() as usize;
-        large_bytes > 0 && (MEMORY.is_awaited() || large_bytes >= MEMORY.limit_bytes() / 4)
+        large_bytes > 0
+            && (MEMORY.is_awaited()
+                || self.log_memory.is_awaited()
+                || large_bytes >= MEMORY.limit_bytes() / 4)
     }
 }
 

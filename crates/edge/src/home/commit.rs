@@ -130,6 +130,7 @@ impl Home<'_> {
 
     /// Logs a small commit that was made on the cached view, in this very step.
     pub(super) fn commit_now(&mut self, place: Place, commit: &Commit) -> Result<Ticket, Fault> {
+        self.assert_follows(place);
         let applied = self.leader.cache.with(place.db, |v| v.apply(&*self.env.disk, &commit.delta));
         let checks = applied.expect("the commit was made on this view")?;
         let ticket = self.log(&place.item(commit, &checks));
@@ -176,6 +177,7 @@ impl Home<'_> {
                 ready.discard(home.env, &mut home.leader.log);
                 return then(home, Err(super::stages::called_off()));
             }
+            home.assert_follows(place);
             let ticket = home.log_ready(ready);
             home.leader.cache.put(view);
             home.note_logged(place, &summary, followed.as_ref(), ticket);
@@ -214,6 +216,16 @@ impl Home<'_> {
             ));
         }
         Ok(())
+    }
+
+    /// Every member asserts this as it applies the record, and again at each replay. Here, a mistake costs one election.
+    fn assert_follows(&mut self, Place { db, position, .. }: Place) {
+        let next = self.next_place(db, false).position;
+        let is_sealed = self.replica.state.databases[&db].sealed_for.is_some();
+        assert!(
+            position == next && !is_sealed || planted("skip-epoch-check"),
+            "database {db} would be written at {position}, where {next} is due and sealed is {is_sealed}"
+        );
     }
 
     fn note_logged(

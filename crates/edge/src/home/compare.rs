@@ -6,7 +6,7 @@
 use super::Home;
 use super::commit::Prepared;
 use super::mend::read_pages;
-use crate::leader::{Began, Call, Latest, Ticket, still_due};
+use crate::leader::{Began, Call, Key, Latest, Ticket, still_due};
 use crate::pages::Fault;
 use crate::state::Hidden;
 use tidewater_engine::{Commit, Delta};
@@ -99,13 +99,11 @@ impl Home<'_> {
             Ok(view) => view,
             Err(fault) => return self.wait_for_repair(db, call, &fault),
         };
-        if !self.lock(db).try_take() {
-            return self.enqueue(db, call);
-        }
+        let Some(key) = self.lock(db).try_take() else { return self.enqueue(db, call) };
         let Latest { position, version, .. } = *self.latest(db);
         let comparison = self.leader.comparisons.get(id, self.env.now.steady);
         let Some(written) = comparison.and_then(|it| it.written_since(position, version)) else {
-            self.lock(db).release();
+            self.release(key);
             return self.has_moved_on(&call);
         };
         let (place, began) = (self.next_place(db, false), self.begin_work(db));
@@ -118,25 +116,34 @@ impl Home<'_> {
             is_needed.then(|| place.prepare(disk, view, &commit)).transpose()
         };
         self.spawn(Some(call.id), prepare, move |home, prepared| match prepared {
-            Ok(Some(prepared)) => home.commit_mends(call, db, prepared, began),
-            Ok(None) => home.finish_mends(&call, db, Ok(Ticket::default())),
+            Ok(Some(prepared)) => home.commit_mends(call, (db, key), prepared, began),
+            Ok(None) => home.finish_mends(&call, (db, key), Ok(Ticket::default())),
             Err(fault) => {
-                home.finish_mends(&call, db, Err(Code::Unavailable.error(fault.to_string())));
+                home.finish_mends(
+                    &call,
+                    (db, key),
+                    Err(Code::Unavailable.error(fault.to_string())),
+                );
             }
         });
     }
 
-    fn commit_mends(&mut self, call: Call, db: DbId, prepared: Prepared, began: Began) {
+    fn commit_mends(&mut self, call: Call, held: (DbId, Key), prepared: Prepared, began: Began) {
         self.in_turn(prepared.want(), Some(call.id), move |home, turn| match turn {
             Ok(_) => home.commit_prepared(prepared, began, Some(call.id), move |home, logged| {
-                home.finish_mends(&call, db, logged);
+                home.finish_mends(&call, held, logged);
             }),
-            Err(error) => home.finish_mends(&call, db, Err(error)),
+            Err(error) => home.finish_mends(&call, held, Err(error)),
         });
     }
 
-    fn finish_mends(&mut self, call: &Call, db: DbId, logged: tidewater_model::Result<Ticket>) {
-        self.lock(db).release();
+    fn finish_mends(
+        &mut self,
+        call: &Call,
+        (db, key): (DbId, Key),
+        logged: tidewater_model::Result<Ticket>,
+    ) {
+        self.release(key);
         let Latest { position, ticket, .. } = *self.latest(db);
         let reply = logged.map(|_| GroupReply::Mended(Mended::Logged(position)));
         self.answer(call, ticket, reply.map_err(Refusal::Failed));

@@ -70,9 +70,9 @@ impl Home<'_> {
             let effect =
                 Effect { version, writer: version, own_schema, changes, delta, checks, cause };
             let swap = Item::Swap { db, position, count, parts: Vec::new(), effect, rows: 0 };
-            self.lock(db).take();
+            let key = self.lock(db).take();
             let ticket = self.log(&swap);
-            self.after(ticket, Waiter::Then(Box::new(move |home, ()| home.note_filled(db))));
+            self.after(ticket, Waiter::Then(Box::new(move |home, ()| home.note_filled(db, key))));
             return self.after(ticket, Waiter::Again(call));
         }
         let (id, run) = (call.id, self.env.config.parcel_bytes.div_ceil(PAGE_BYTES));
@@ -103,14 +103,14 @@ impl Home<'_> {
     }
 
     /// The swap was applied in this very step. It did nothing if the new file had been dropped meanwhile.
-    fn note_filled(&mut self, db: DbId) {
+    fn note_filled(&mut self, db: DbId, key: crate::leader::Key) {
         let Some(position) = self.replica.state.databases.get(&db).map(|it| it.position) else {
             return;
         };
         self.latest(db).position = position;
         self.leader.cache.remove(db);
         self.copy_again(db);
-        self.lock(db).release();
+        self.release(key);
     }
 
     pub(super) fn complete_copy(&mut self, db: DbId, copy: &WholeCopy) -> Result<Need, Refusal> {

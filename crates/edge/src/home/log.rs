@@ -64,7 +64,7 @@ impl Home<'_> {
     ) {
         match items.len() <= self.env.config.chunk_bytes {
             true => then(self, Ready::Whole(items)),
-            false => self.leader.staging.add(self.env, (items, None), call, never_called_off(then)),
+            false => self.queue_items((items, None), call, never_called_off(then)),
         }
     }
 
@@ -77,7 +77,24 @@ impl Home<'_> {
     ) {
         match items.len() <= self.env.config.chunk_bytes && !self.is_log_crowded() {
             true => then(self, Ok(Ready::Whole(items))),
-            false => self.leader.staging.add(self.env, (items, Some(kind)), call, Box::new(then)),
+            false => self.queue_items((items, Some(kind)), call, Box::new(then)),
+        }
+    }
+
+    fn queue_items(
+        &mut self,
+        items: (Vec<u8>, Option<CommitKind>),
+        call: Option<CallId>,
+        then: Then<Result<Ready>>,
+    ) {
+        self.leader.staging.add(self.env, items, (call, self.replica.state.cluster_version), then);
+    }
+
+    pub(super) fn tend_staging(&mut self) {
+        for then in self.leader.staging.upkeep(self.env, self.replica.id) {
+            let message = "nothing was applied, as other large writes have the memory of the home's \
+                           members: try again";
+            then(self, Err(Code::Unavailable.error(message)));
         }
     }
 

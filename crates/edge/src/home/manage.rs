@@ -269,7 +269,7 @@ impl Home<'_> {
 
     pub(super) fn delete(&mut self, db: DbId) -> Result<Need, Refusal> {
         match self.find(db).map(|_| ()) {
-            Ok(()) if self.lock(db).try_take() => Ok(Need::Log(Item::Delete(db))),
+            Ok(()) if self.lock(db).try_take_for_good() => Ok(Need::Log(Item::Delete(db))),
             Ok(()) => Ok(Need::Queue(db)),
             Err(_) if self.replica.state.stubs.contains_key(&db) => Ok(Need::Log(Item::Bar(db))),
             Err(moved @ Refusal::Moved { .. }) => Err(moved),

@@ -7,6 +7,7 @@
 //! The state is in the parts of [`crate::leader`]. The files here each take one kind of work
 //! through those parts.
 
+mod after_snapshot;
 mod cold;
 mod commit;
 mod compare;
@@ -45,7 +46,7 @@ use crate::core::Core;
 use crate::entry::Item;
 use crate::env::{CallId, Env, JobKind};
 use crate::leader::{
-    Call, Comparisons, Deadlines, Deferred, Held, Loads, Locks, Log, Parked, Previews,
+    Call, Comparisons, Deadlines, Deferred, Held, Key, Loads, Locks, Log, Parked, Previews,
     ProposedApps, Quota, Ready, Rewrites, Rifts, Screened, Shipper, Staging, Sweep, Turns, Watches,
 };
 use crate::moves::Moves;
@@ -77,6 +78,8 @@ pub struct Leader {
     rifts: Rifts,
     pub sweep: Sweep,
     rewrites: Rewrites,
+    /// The lock of the large upgrade that is under way, unless that is a rehearsal.
+    rewrite_key: Option<Key>,
     previews: Previews,
     deadlines: Deadlines,
     loads: Loads,
@@ -110,6 +113,7 @@ impl Leader {
             rifts: Rifts::default(),
             sweep: Sweep::default(),
             rewrites: Rewrites::default(),
+            rewrite_key: None,
             previews: Previews::default(),
             deadlines: Deadlines::default(),
             loads: Loads::new(env.now.steady),
@@ -293,6 +297,7 @@ impl Home<'_> {
     pub fn upkeep(&mut self) {
         self.give_turns();
         self.retry_parked();
+        self.tend_staging();
         self.tend_warming();
         self.tend_cold_requests();
         self.leader.deadlines.upkeep(self.env.now.steady);

@@ -48,10 +48,12 @@ impl Home<'_> {
 
     /// Takes a call that needs an upgrade, which can't have the lock. A client may keep that for long,
     /// so a read that names no version goes on, if a preview shows that the upgrade makes no difference to it.
-    pub(super) fn preview_or_enqueue(&mut self, call: Call) {
+    pub(super) fn preview_or_enqueue(&mut self, mut call: Call) {
         let db = call.db();
         let is_held_by_client = self.lock(db).client_since().is_some();
-        match self.version_to_preview(&call).filter(|_| is_held_by_client) {
+        let version = self.version_to_preview(&call);
+        call.reads_after_upgrade = version.is_some();
+        match version.filter(|_| is_held_by_client) {
             Some(version) if call.sql().1.version.is_none() && self.is_quick_to_preview(db) => {
                 let refusal = Code::Unavailable.error("the upgrade waits for a transaction");
                 self.want_preview(call, version, refusal, true);

@@ -3,17 +3,18 @@
 //! A request that means to write takes its database's lock at once, so that it runs only once. Any
 //! other is tried as a read over a snapshot, which holds up nobody.
 
-use super::Home;
 use super::commit::Prepared;
 use super::ground::Ground;
 use super::ran::{Ran, rolled_back, sql_reply};
+use super::{Home, after_snapshot};
 use crate::callers::SlowCall;
-use crate::leader::{Began, Call, Latest, Ticket};
+use crate::leader::{Began, Call, Key, Latest, Ticket};
 use crate::pages::{Fault, View};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_engine::{Budget, Client, Context, Done, Outcome, Transaction, Writes};
 use tidewater_model::home::Refusal;
+use tidewater_model::limits::STATEMENT_TIME;
 use tidewater_model::sql::Output;
 use tidewater_model::{Code, Position};
 use tidewater_replication::Disk;
@@ -47,11 +48,14 @@ impl Home<'_> {
             let pins = call.pins_pages && writes == Writes::Locked;
             let mut pages = ground.reader(disk, pins);
             let request = call.sql().1;
-            let context = setting.context(&mut pages, writes, Budget::Full);
+            let context = setting.context(&mut pages, writes.clone(), Budget::Full);
             let context = Context { client: Some(&client), ..context };
             let outcome = match transaction {
                 None if let Some(refusal) = &call.refusal => {
                     setting.engine.repeat_or_refuse(request, context, refusal)
+                }
+                None if call.has_left_snapshot => {
+                    after_snapshot::run(&setting, request, &mut pages, writes, &client)
                 }
                 None => setting.engine.run(request, context),
                 Some((transaction, _)) => (setting.engine.resume(transaction, request, context))
@@ -179,32 +183,32 @@ impl Home<'_> {
             return self.await_slow_turn(call);
         }
         let now = self.env.now.steady;
-        self.lock(db).take_for(&call, now);
+        let key = self.lock(db).take_for(&call, now);
         self.in_slow_turn(call, move |home, call| {
             let (writes, began) = (home.writes(db, weight), home.begin_work(db));
             home.run_slowly(call, Ground::Newest(view), writes, None, move |home, call, ran| {
-                home.finish_locked(call, ran, began);
+                home.finish_locked(key, call, ran, began);
             });
         });
     }
 
     /// Ends a request that holds its database's lock.
-    pub(super) fn finish_locked(&mut self, call: Call, ran: Ran, began: Began) {
+    pub(super) fn finish_locked(&mut self, key: Key, call: Call, ran: Ran, began: Began) {
         let (db, request) = call.sql();
         let repeatable = request.session.transaction.is_none();
         if let Ran::Rewrote(done, rewrite, view) = ran {
-            return self.commit_large((call, done, began), rewrite, view);
+            return self.commit_large(key, (call, done, began), rewrite, view);
         }
         if let Ran::Done(done, Some(prepared)) = ran {
             return self.in_turn(prepared.want(), Some(call.id), move |home, turn| match turn {
-                Ok(_) => home.commit_locked(call, done, prepared, began),
+                Ok(_) => home.commit_locked(key, call, done, prepared, began),
                 Err(error) => {
-                    home.lock(db).release();
+                    home.release(key);
                     home.fail(&call, error);
                 }
             });
         }
-        self.lock(db).release();
+        self.release(key);
         match ran {
             Ran::Done(done, _) => self.reply(&call, done, began, None),
             Ran::Rewrote(..) => unreachable!("it has been taken over"),
@@ -217,15 +221,31 @@ impl Home<'_> {
         }
     }
 
-    fn commit_locked(&mut self, call: Call, done: Done, prepared: Prepared, began: Began) {
-        let ((db, request), weight) = (call.sql(), prepared.weight());
+    /// Another try could only end after its client has given up.
+    fn has_waited_too_long(&self, call: &Call) -> bool {
+        call.began_slowly.is_some_and(|it| self.env.since(it) > STATEMENT_TIME)
+    }
+
+    fn commit_locked(
+        &mut self,
+        key: Key,
+        call: Call,
+        done: Done,
+        prepared: Prepared,
+        began: Began,
+    ) {
+        let ((_, request), weight) = (call.sql(), prepared.weight());
         let repeatable = request.session.transaction.is_none();
         self.commit_prepared(prepared, began, Some(call.id), move |home, logged| {
-            home.lock(db).release();
+            home.release(key);
             match logged {
                 Ok(ticket) => home.reply(&call, done, began, Some(ticket)),
                 // Run again, each statement gets the error that it now deserves.
-                Err(error) if repeatable && error.code != Code::NotHome => {
+                Err(error)
+                    if repeatable
+                        && error.code != Code::NotHome
+                        && !home.has_waited_too_long(&call) =>
+                {
                     home.write_slowly(call, weight)
                 }
                 Err(error) => home.fail(&call, error),

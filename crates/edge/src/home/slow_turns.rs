@@ -9,15 +9,23 @@ use crate::core::Core;
 use crate::env::{CallId, Env, JobKind};
 use crate::leader::Call;
 use crate::slow_line::SlowLine;
+use rustc_hash::FxHashMap;
 use std::time::Duration;
 use tidewater_model::home::{Refusal, overloaded};
 use tidewater_model::{DbId, GroupId};
 use tidewater_replication::Disk;
 
+/// A job sends one statement to many databases, and their vain tries on the core's thread would keep all others
+/// waiting. So after this many in a row, only one in this many is still tried there.
+const STREAK: u32 = 8;
+const MOST_STREAKS: usize = 1024;
+
 pub struct SlowTurns {
     pub line: SlowLine<Waiting>,
     /// The call whose turn it is, during the step in which it may take that.
     given: Option<CallId>,
+    /// While calls wait: by the hash of its text, how often in a row a statement has outgrown the core's budget.
+    streaks: FxHashMap<u64, u32>,
 }
 
 pub struct Waiting {
@@ -29,7 +37,7 @@ pub struct Waiting {
 
 impl SlowTurns {
     pub fn new(line: SlowLine<Waiting>) -> Self {
-        Self { line, given: None }
+        Self { line, given: None, streaks: FxHashMap::default() }
     }
 }
 
@@ -43,6 +51,25 @@ impl Home<'_> {
         self.is_catalog()
             || self.is_turn_of(call)
             || self.env.slow_turns.line.is_open(self.env.now.steady)
+    }
+
+    /// Whether a new request should go to the line with no try on the core's thread.
+    pub(super) fn is_known_to_be_slow(&mut self, call: &Call) -> bool {
+        let streaks = &mut self.env.slow_turns.streaks;
+        let hash = (!streaks.is_empty()).then(|| call.statement_hash()).flatten();
+        let streak = hash.and_then(|it| streaks.get_mut(&it));
+        let streak = streak.filter(|it| **it > STREAK && !it.is_multiple_of(STREAK));
+        streak.map(|it| *it += 1).is_some()
+    }
+
+    /// Takes the outcome of a try on the core's thread.
+    pub(super) fn note_try(&mut self, call: &Call, is_over_budget: bool) {
+        let SlowTurns { line, streaks, .. } = &mut self.env.slow_turns;
+        match (!line.is_empty()).then(|| call.statement_hash()).flatten() {
+            Some(hash) if is_over_budget => *streaks.entry(hash).or_default() += 1,
+            Some(hash) => _ = streaks.remove(&hash),
+            None => {}
+        }
     }
 
     /// For a call that holds nothing.
@@ -129,6 +156,10 @@ impl Core {
         let now = self.env.now.steady;
         while let Some((waiting, since)) = self.env.slow_turns.line.next(now) {
             self.give_slow_turn(waiting, now - since);
+        }
+        let SlowTurns { line, streaks, .. } = &mut self.env.slow_turns;
+        if line.is_empty() || streaks.len() > MOST_STREAKS {
+            streaks.clear();
         }
     }
 

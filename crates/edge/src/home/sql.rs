@@ -102,7 +102,7 @@ impl Home<'_> {
     pub(super) fn run_sql(&mut self, mut call: Call) {
         call.refusal = None;
         let (db, request) = call.sql();
-        if !self.leader.quota.has_room(db, self.env.now.steady) {
+        if !self.is_turn_of(&call) && !self.leader.quota.has_room(db, self.env.now.steady) {
             return self.defer(call);
         }
         if self.env.callers.has_left(call.id) {
@@ -162,6 +162,7 @@ impl Home<'_> {
             None => match self.should_retry_upgrade(db) {
                 true => self.upgrade(db, None, Some(call)),
                 false if self.should_start_slowly(&call) => self.read_slowly(call),
+                false if self.is_known_to_be_slow(&call) => self.start_slowly(call),
                 false => self.run_inline(call, 0),
             },
         }
@@ -197,6 +198,7 @@ impl Home<'_> {
         if call.has_missed() {
             return self.run_cold(call);
         }
+        self.note_try(&call, matches!(ran.0, Outcome::OverBudget));
         match ran {
             (_, Some(fault)) => self.wait_for_repair(db, call, &fault),
             (Outcome::Done(Done { transaction: Some(open), .. }), _)
@@ -217,10 +219,16 @@ impl Home<'_> {
             (Outcome::OverBudget, _) if (locked || overloaded) && may_repeat(call.sql().1) => {
                 self.read_slowly(call)
             }
-            (Outcome::OverBudget, _) if means_to_write(call.sql().1) => self.write_slowly(call, 0),
-            (Outcome::OverBudget, _) => self.read_slowly(call),
+            (Outcome::OverBudget, _) => self.start_slowly(call),
             (Outcome::MustWait, _) if !locked => self.shed(call.id),
             (other, _) => self.follow_up(call, other),
+        }
+    }
+
+    fn start_slowly(&mut self, call: Call) {
+        match means_to_write(call.sql().1) {
+            true => self.write_slowly(call, 0),
+            false => self.read_slowly(call),
         }
     }
 
@@ -293,8 +301,8 @@ impl Home<'_> {
         }
         match self.view(db).and_then(|view| place.prepare(&*self.env.disk, view, &commit)) {
             Ok(prepared) => {
-                self.lock(db).take_for(&call, began.at);
-                self.finish_locked(call, Ran::Done(done, Some(prepared)), began);
+                let key = self.lock(db).take_for(&call, began.at);
+                self.finish_locked(key, call, Ran::Done(done, Some(prepared)), began);
             }
             Err(fault) => self.wait_for_repair(db, call, &fault),
         }

@@ -80,11 +80,10 @@ impl Home<'_> {
         self.spawn(None, move |_| work(&app), resume);
     }
 
-    /// The caller had the database's lock.
-    pub(super) fn spare(&mut self, db: DbId, sparing: Sparing) {
+    pub(super) fn spare(&mut self, db: DbId, key: crate::leader::Key, sparing: Sparing) {
         metrics::counter!("tidewater_upgrades_spared_total").increment(1);
         self.leader.sweep.note_spared(db, sparing);
-        self.lock(db).release();
+        self.release(key);
         self.continue_sweep();
     }
 }

@@ -7,6 +7,7 @@
 //! transaction is made again from its trail on another thread, and stays off the core from then on.
 
 use super::Home;
+use super::after_snapshot::{begins_with_ending, goes_on};
 use super::ground::Ground;
 use super::ran::{Ran, rolled_back};
 use crate::leader::{Began, Call, Open, Snapshot, Ticket};
@@ -78,7 +79,13 @@ impl Home<'_> {
                 },
                 _ => Writes::Locked,
             };
+            if writes == Writes::Locked && begins_with_ending(request) && goes_on(request) {
+                return self.leave_snapshot(call, snapshot);
+            }
             return self.resume_snapshot(call, snapshot, writes);
+        }
+        if call.has_left_snapshot && only_reads(request) {
+            return self.read_slowly(call);
         }
         // This may repeat a commit that is still under way, and must not be told that it failed.
         if self.lock(db).is_held_by(id) {
@@ -91,13 +98,13 @@ impl Home<'_> {
         match self.lock(db).take_writer(|open| open.id() == id) {
             Some(open) => self.resume_locked(call, *open, view),
             // The engine says why it ended, unless it repeats a commit that had an idempotency key.
-            None => self.run_inline(call, 0),
+            None => self.run_inline(Call { has_left_snapshot: false, ..call }, 0),
         }
     }
 
     fn resume_locked(&mut self, call: Call, open: Open, view: View) {
         let db = call.db();
-        self.lock(db).take_for(&call, open.began());
+        let key = self.lock(db).take_for(&call, open.began());
         // The engine holds its earlier statements to whatever has been published since.
         let (writes, began) =
             (self.writes(db, 0), Began { at: open.began(), ..self.begin_work(db) });
@@ -112,7 +119,7 @@ impl Home<'_> {
                     ran.roll_back_writer();
                 }
                 let at = if ran.has_begun_anew() { now } else { began.at };
-                home.finish_locked(call, ran, Began { at, ..began });
+                home.finish_locked(key, call, ran, Began { at, ..began });
             },
         );
     }

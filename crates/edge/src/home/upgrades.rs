@@ -11,7 +11,7 @@ use super::sweeping::MaySpare;
 use crate::entry::Item;
 use crate::env::CallId;
 use crate::leader::{
-    Call, NextTry, PUT_OFF, SWEEP_QUOTA, UpgradeFailure, UpgradeTry, Want, is_put_off,
+    Call, Key, NextTry, PUT_OFF, SWEEP_QUOTA, UpgradeFailure, UpgradeTry, Want, is_put_off,
 };
 use crate::pages::{Fault, View};
 use crate::upgrade_memory::Share;
@@ -32,6 +32,7 @@ const HELD_BACK: &str = "this write must come after the database's upgrade, whic
 /// An upgrade that runs on another thread, and has its database's lock.
 struct SlowUpgrade {
     db: DbId,
+    key: Key,
     to: Version,
     call: Option<Call>,
     known: UpgradeFailure,
@@ -245,16 +246,24 @@ impl Home<'_> {
         call: Option<Call>,
         known: UpgradeFailure,
     ) {
-        self.lock(db).take();
+        let key = self.lock(db).take();
         let memory_bytes = self.env.upgrade_memory.first_try();
-        self.try_upgrade(SlowUpgrade { db, to, call, known, memory_bytes, may_spare: None });
+        self.try_upgrade(SlowUpgrade { db, key, to, call, known, memory_bytes, may_spare: None });
     }
 
     /// For the sweep, which has found the database's lock free.
     pub(super) fn upgrade_unless_spared(&mut self, db: DbId, may_spare: MaySpare) {
-        self.lock(db).take();
+        let key = self.lock(db).take();
         let (to, memory_bytes) = (self.begin_work(db).newest, self.env.upgrade_memory.first_try());
-        self.try_upgrade(SlowUpgrade { db, to, call: None, known: None, memory_bytes, may_spare });
+        self.try_upgrade(SlowUpgrade {
+            db,
+            key,
+            to,
+            call: None,
+            known: None,
+            memory_bytes,
+            may_spare,
+        });
     }
 
     /// Carries on once the upgrade has its turn, or frees the lock if that doesn't come.
@@ -276,7 +285,7 @@ impl Home<'_> {
     }
 
     fn upgrade_later(&mut self, upgrade: SlowUpgrade, error: Error) {
-        self.lock(upgrade.db).release();
+        self.release(upgrade.key);
         if self.is_called_off(upgrade.db, upgrade.to) {
             self.leader.sweep.restart();
             return upgrade.call.into_iter().for_each(|call| self.dispatch(call));
@@ -294,7 +303,7 @@ impl Home<'_> {
         self.upgrade_in_turn(upgrade, want, |home, upgrade, share| match home.view(upgrade.db) {
             Ok(view) => home.run_upgrade(upgrade, view, share),
             Err(fault) => {
-                home.lock(upgrade.db).release();
+                home.release(upgrade.key);
                 home.upgrade_faulted(upgrade.db, upgrade.call, &fault);
             }
         });
@@ -359,7 +368,7 @@ impl Home<'_> {
                         home.commit_prepared(prepared, began, id, move |home, logged| {
                             drop(share);
                             match logged {
-                                Ok(_) => home.end_slow_upgrade(db, verdict, upgrade.call),
+                                Ok(_) => home.end_slow_upgrade(upgrade, verdict),
                                 Err(error) => home.upgrade_later(upgrade, error),
                             }
                         });
@@ -367,7 +376,7 @@ impl Home<'_> {
                 }
                 Ok(Some((None, Verdict { is_spared: true, .. }))) => {
                     drop(share);
-                    home.spare(db, upgrade.may_spare.expect("it was asked for").0);
+                    home.spare(db, upgrade.key, upgrade.may_spare.expect("it was asked for").0);
                 }
                 Ok(Some((None, _))) if is_step => home.give_up_step(upgrade),
                 Ok(Some((None, verdict))) => {
@@ -375,7 +384,7 @@ impl Home<'_> {
                     if verdict.failure.is_some() && home.env.since(started) > QUICK_FAILURE {
                         home.rehearse_from_now_on(db, verdict.newest);
                     }
-                    home.end_slow_upgrade(db, verdict, upgrade.call);
+                    home.end_slow_upgrade(upgrade, verdict);
                 }
                 Ok(None) => {
                     drop(share);
@@ -385,27 +394,31 @@ impl Home<'_> {
                             home.try_upgrade(SlowUpgrade { memory_bytes, ..upgrade })
                         }
                         None if is_step => home.give_up_step(upgrade),
-                        None => home.rewrite(db, upgrade.call),
+                        None => home.rewrite(db, upgrade.key, upgrade.call),
                     }
                 }
                 Err(fault) => {
-                    home.lock(db).release();
+                    home.release(upgrade.key);
                     home.upgrade_faulted(db, upgrade.call, &fault);
                 }
             }
         });
     }
 
-    fn give_up_step(&mut self, SlowUpgrade { db, to, call, .. }: SlowUpgrade) {
+    fn give_up_step(&mut self, SlowUpgrade { db, key, to, call, .. }: SlowUpgrade) {
         self.leader.rewrites.note_no_step(db, to);
-        self.lock(db).release();
+        self.release(key);
         call.into_iter().for_each(|call| self.dispatch(call));
     }
 
-    fn end_slow_upgrade(&mut self, db: DbId, verdict: Verdict, call: Option<Call>) {
+    fn end_slow_upgrade(
+        &mut self,
+        SlowUpgrade { db, key, call, .. }: SlowUpgrade,
+        verdict: Verdict,
+    ) {
         self.note_outcome(db, verdict.failure);
         self.latest(db).upgrade_tried.iter_mut().for_each(|tried| tried.newest = verdict.newest);
-        self.lock(db).release();
+        self.release(key);
         match call {
             Some(call) => self.dispatch(call),
             None => self.continue_sweep(),

@@ -2,7 +2,7 @@
 
 use super::Home;
 use crate::env::CallId;
-use crate::leader::{Call, Latest, Lock, count_shed};
+use crate::leader::{Call, Key, Latest, Lock, count_shed};
 use tidewater_model::{Code, DbId, GroupId};
 
 impl Home<'_> {
@@ -14,6 +14,10 @@ impl Home<'_> {
     /// For a database that is here.
     pub(super) fn latest(&mut self, db: DbId) -> &mut Latest {
         self.lock(db).latest()
+    }
+
+    pub(super) fn release(&mut self, key: Key) {
+        self.leader.locks.release(key);
     }
 
     /// Holds a call until the database's lock is free.

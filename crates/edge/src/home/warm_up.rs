@@ -1,4 +1,4 @@
-//! Holds a new version back for a moment, while a busy group warms up for it.
+//! Holds a new version, or a wider stage of one, back for a moment, while a busy group warms up for it.
 //!
 //! Once it is logged, every active database upgrades within a second or so, and a request waits for each.
 //! So their upgrades are first run on snapshots and thrown away, busiest first and one at a time. That
@@ -6,6 +6,7 @@
 
 use super::Home;
 use crate::env::JobKind;
+use crate::state::Database;
 use crate::versions::{Apps, add_version};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
@@ -51,9 +52,13 @@ impl Home<'_> {
     pub(super) fn is_warming_up_for(&mut self, versions: &[Arc<StoredVersion>]) -> bool {
         let Some(version) = versions.last() else { return false };
         let (id, now) = (version.app, self.env.now.steady);
-        // A pause or a withdrawal is urgent, and a stage must not run on the databases outside it.
-        let is_plain = version.rollout.is_none() && !version.withdraws;
-        if !is_plain || !self.leader.apps.get(id).is_some_and(|app| app.is_followed_by(version)) {
+        let is_urgent =
+            version.withdraws || version.rollout.as_ref().is_some_and(|it| it.halt.is_some());
+        let is_news = |app: &App| {
+            app.is_followed_by(version)
+                || app.last().is_some_and(|it| version.has_later_rollout_than(it))
+        };
+        if is_urgent || !self.leader.apps.get(id).is_some_and(is_news) {
             return false;
         }
         if !self.leader.warm_ups.0.contains_key(&id)
@@ -67,23 +72,25 @@ impl Home<'_> {
 
     fn plan_warm_up(&self, version: &Arc<StoredVersion>) -> Option<WarmUp> {
         let (id, now) = (version.app, self.env.now.steady);
-        let is_of_app = |db| self.find(db).is_ok_and(|it| it.identity.app == Some(id));
+        let mut apps = Apps::from([(id, self.leader.apps.get(id)?.clone())]);
+        add_version(&mut apps, version);
+        let app = apps.remove(&id)?;
+        // A stage must not run on the databases outside it, and those of an earlier stage have had their turn.
+        let will_upgrade = |db| {
+            self.find(db).is_ok_and(|Database { identity, .. }| {
+                identity.app == Some(id)
+                    && self.begin_work(db).newest < version.version
+                    && app.open_to(&identity.name, identity.version, false) == version.version
+            })
+        };
         let mut rates = Vec::from_iter(self.leader.locks.rates(now));
-        rates.retain(|&(db, rate)| rate >= ACTIVE && is_of_app(db));
+        rates.retain(|&(db, rate)| rate >= ACTIVE && will_upgrade(db));
         rates.sort_unstable_by(|a, b| a.1.total_cmp(&b.1).then(a.0.cmp(&b.0)));
         if rates.iter().map(|it| it.1).sum::<f32>() < BUSY {
             return None;
         }
-        let mut apps = Apps::from([(id, self.leader.apps.get(id)?.clone())]);
-        add_version(&mut apps, version);
         let databases = rates.into_iter().map(|it| it.0).collect();
-        Some(WarmUp {
-            app: apps.remove(&id)?,
-            databases,
-            is_running: false,
-            costly_tries: 0,
-            ends: now + LONGEST,
-        })
+        Some(WarmUp { app, databases, is_running: false, costly_tries: 0, ends: now + LONGEST })
     }
 
     fn continue_warm_up(&mut self, id: AppId) {

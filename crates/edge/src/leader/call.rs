@@ -31,6 +31,10 @@ pub struct Call {
     pub has_awaited_lock: bool,
     /// Whether it has come first in a queue once. It then keeps the lock while it waits for another thread.
     pub keeps_its_place: bool,
+    /// Whether it is a read that waits for the lock only because its database must be upgraded.
+    pub reads_after_upgrade: bool,
+    /// Whether it begins by ending its read-only transaction, whose old snapshot has been dropped.
+    pub has_left_snapshot: bool,
     /// Whether a slow read of it has lost its pages, so that the next must pin them.
     pub pins_pages: bool,
     /// Set once it has missed a page.
@@ -53,6 +57,8 @@ impl Call {
             writes_slowly: false,
             has_awaited_lock: false,
             keeps_its_place: false,
+            reads_after_upgrade: false,
+            has_left_snapshot: false,
             pins_pages: false,
             cold: None,
             began_slowly: None,

@@ -26,6 +26,8 @@ const DATABASES_WITH_TRANSACTIONS: usize = 2048;
 const SNAPSHOTS_OF_ONE: usize = 64;
 /// Requests wait this long for a holder that has had to wait for its turn, and so outlast that wait.
 const LONGEST_WAIT_BEHIND_A_TURN: Duration = Duration::from_secs(25);
+/// A transaction that keeps a read from a new version for this long is rolled back, before that read is refused.
+const READS_PATIENCE: Duration = Duration::from_secs(7);
 /// How many reads of one database run on other threads at once, in transactions and outside them.
 const SLOW_READS: u32 = 4;
 
@@ -55,6 +57,13 @@ pub struct UpgradeTry {
     pub at: Duration,
 }
 
+/// Shows that its owner holds a database's lock. Only it frees that, and only once.
+#[must_use = "the lock stays held until this is released"]
+pub struct Key {
+    db: DbId,
+    number: u64,
+}
+
 enum Holder {
     /// Work on another thread, or on its way into the log.
     Work,
@@ -66,6 +75,8 @@ enum Holder {
 struct Active {
     latest: Latest,
     holder: Option<Holder>,
+    /// The number of the last key to it.
+    key: u64,
     /// When a holder last waited for its turn.
     awaited_turn: Option<Duration>,
     snapshots: Vec<Snapshot>,
@@ -105,6 +116,7 @@ impl Active {
         Self {
             latest,
             holder,
+            key: 0,
             awaited_turn,
             snapshots,
             slow_reads,
@@ -139,9 +151,16 @@ impl Active {
         }
     }
 
+    /// Whether a read has waited too long for an upgrade, which needs the lock.
+    fn holds_up_reads(&self, env: &Env) -> bool {
+        let is_late = |call: &&Call| env.since(call.arrived) > READS_PATIENCE;
+        self.queue.iter().take_while(is_late).any(|call| call.reads_after_upgrade)
+    }
+
     /// Ends the read-only transactions that have lasted too long. One whose request waits isn't idle.
     fn trim_snapshots(&mut self, env: &Env) {
-        for id in self.reads.iter().filter_map(|call| call.sql().1.session.transaction) {
+        let waiting = self.reads.iter().chain(&self.queue).filter(|_| !self.snapshots.is_empty());
+        for id in Vec::from_iter(waiting.filter_map(Call::transaction)) {
             let waiting = self.snapshots.iter_mut().filter(|snapshot| snapshot.open.id() == id);
             waiting.for_each(|snapshot| snapshot.open.note_use(env));
         }
@@ -181,6 +200,7 @@ pub struct Locks {
     watched: BTreeSet<DbId>,
     /// Databases whose queue may move.
     freed: Vec<DbId>,
+    last_key: u64,
     requests: Requests,
     windows: Windows,
 }
@@ -188,13 +208,13 @@ pub struct Locks {
 impl Locks {
     pub fn new(now: Duration) -> Self {
         let (active, watched, freed, requests) = Default::default();
-        Self { active, watched, freed, requests, windows: Windows::new(now) }
+        Self { active, watched, freed, last_key: 0, requests, windows: Windows::new(now) }
     }
 
     /// The lock of a database that is in `state`, which counts as active from now on.
     pub fn of(&mut self, state: &State, db: DbId) -> Lock<'_> {
         let active = self.active.entry(db).or_insert_with(|| Active::new(state, db));
-        Lock { db, active, watched: &mut self.watched, freed: &mut self.freed }
+        Lock { db, active, watched: &mut self.watched, last_key: &mut self.last_key }
     }
 
     /// `None` for a database that isn't active, whose committed state is its latest.
@@ -219,6 +239,14 @@ impl Locks {
             .remove(&db)
             .map(|it| it.queue.into_iter().chain(it.reads).collect())
             .unwrap_or_default()
+    }
+
+    /// A key from before its database was forgotten frees nothing.
+    pub fn release(&mut self, Key { db, number }: Key) {
+        if let Some(active) = self.active.get_mut(&db).filter(|it| it.key == number) {
+            active.holder = None;
+            self.freed.push(db);
+        }
     }
 
     pub fn end_slow_read(&mut self, call: &Call, is_large: bool) {
@@ -261,7 +289,7 @@ impl Locks {
 
     /// Whether any database has a queue or an open transaction.
     pub fn has_unfinished(&self) -> bool {
-        !self.watched.is_empty()
+        self.watched.iter().any(|db| self.active.get(db).is_some_and(Active::needs_watching))
     }
 
     pub fn for_each_snapshot(&mut self, mut visit: impl FnMut(DbId, &mut Snapshot)) {
@@ -285,7 +313,10 @@ impl Locks {
         self.watched.retain(|db| {
             let Some(active) = self.active.get_mut(db) else { return false };
             active.trim_snapshots(env);
-            self.freed.extend(active.take_writer(|open| open.has_expired(env)).map(|_| *db));
+            let holds_up_reads = active.holds_up_reads(env);
+            let must_end =
+                |open: &Open| open.has_expired(env) || holds_up_reads && !open.is_large();
+            self.freed.extend(active.take_writer(must_end).map(|_| *db));
             let held = "the database was held for too long by a transaction, a slow statement, an \
                         upgrade or a move";
             let is_slowed = active.awaited_turn.is_some_and(|at| env.since(at) < LONGEST_WAIT);
@@ -346,7 +377,7 @@ pub struct Lock<'a> {
     db: DbId,
     active: &'a mut Active,
     watched: &'a mut BTreeSet<DbId>,
-    freed: &'a mut Vec<DbId>,
+    last_key: &'a mut u64,
 }
 
 impl<'a> Lock<'a> {
@@ -385,26 +416,29 @@ impl<'a> Lock<'a> {
     }
 
     /// Takes a free lock for a client's request, which or whose transaction began then.
-    pub fn take_for(&mut self, call: &Call, began: Duration) {
-        self.take();
+    pub fn take_for(&mut self, call: &Call, began: Duration) -> Key {
+        let key = self.take();
         self.active.holder = Some(Holder::Request(began, call.transaction()));
+        key
     }
 
     /// Takes the lock if it is free.
-    pub fn try_take(&mut self) -> bool {
-        let is_free = !self.is_held();
-        self.active.holder.get_or_insert(Holder::Work);
-        is_free
+    pub fn try_take(&mut self) -> Option<Key> {
+        (!self.is_held()).then(|| {
+            *self.last_key += 1;
+            (self.active.holder, self.active.key) = (Some(Holder::Work), *self.last_key);
+            Key { db: self.db, number: *self.last_key }
+        })
+    }
+
+    /// Takes the lock if it is free, and says so. It stays held until the database is [forgotten](Locks::forget).
+    pub fn try_take_for_good(&mut self) -> bool {
+        self.try_take().is_some()
     }
 
     /// Takes a lock that the caller has seen to be free.
-    pub fn take(&mut self) {
-        assert!(self.try_take(), "the caller has seen that the lock is free");
-    }
-
-    pub fn release(&mut self) {
-        self.active.holder = None;
-        self.freed.push(self.db);
+    pub fn take(&mut self) -> Key {
+        self.try_take().expect("the caller has seen that the lock is free")
     }
 
     /// Holds a call until the lock is free, unless too many wait already. One that comes back keeps its place.

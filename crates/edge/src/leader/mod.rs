@@ -4,6 +4,7 @@
 //! holds work for later hands it back when it is due, and never runs it.
 
 mod apps;
+mod asking;
 mod call;
 mod comparisons;
 mod deadlines;
@@ -28,13 +29,14 @@ mod vouching;
 mod watches;
 
 pub use apps::ProposedApps;
+pub use asking::Asking;
 pub use call::{Began, Call, LONGEST_WAIT, count_shed};
 pub use comparisons::{Comparisons, followed, still_due};
 pub use deadlines::Deadlines;
 pub use delivery::{Delivery, Due, UpgradeFailure};
 pub use held::Held;
 pub use loads::Loads;
-pub use locks::{Latest, Lock, Locks, UpgradeTry};
+pub use locks::{Key, Latest, Lock, Locks, UpgradeTry};
 pub use log::{Log, Ticket};
 pub use open::{Open, Snapshot};
 pub use parked::{Deferred, Parked};

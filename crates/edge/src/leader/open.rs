@@ -24,6 +24,10 @@ impl Open {
         self.idle_since = env.now.steady;
     }
 
+    pub fn is_large(&self) -> bool {
+        self.transaction.is_large()
+    }
+
     pub fn began(&self) -> Duration {
         self.began
     }

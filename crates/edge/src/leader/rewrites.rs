@@ -37,6 +37,7 @@ pub struct Rewrites {
 
 /// The last request of a large transaction, which has run and waits for its record.
 pub struct LargeWrite {
+    pub key: super::Key,
     pub call: Call,
     pub done: Done,
     pub began: Began,

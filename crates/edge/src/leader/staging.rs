@@ -1,10 +1,12 @@
 //! Logs large items in chunks, between other traffic, and commits each with one small item.
 
+use super::Asking;
 use super::log::{Log, Ticket};
 use crate::entry::Item;
 use crate::env::{CallId, Env};
 use crate::staged::LARGE_WRITE_BYTES;
 use std::time::Duration;
+use tidewater_model::updates::{ClusterVersion, Since};
 
 /// Chunks are logged only while fewer than this many chunks' worth of log is uncommitted.
 const CHUNKS_IN_FLIGHT: u64 = 3;
@@ -17,6 +19,7 @@ const QUIET_AFTER: Duration = Duration::from_millis(200);
 /// `Then` is what its owner will do with each item once that is ready.
 pub struct Staging<Then> {
     queue: Vec<QueuedItems<Then>>,
+    pub asking: Asking,
     /// Until when small writes count as going on.
     busy_until: Duration,
     next_trickle: Duration,
@@ -63,17 +66,30 @@ impl Ready {
 
 impl<Then> Staging<Then> {
     pub fn new() -> Self {
-        Self { queue: Vec::new(), busy_until: Duration::ZERO, next_trickle: Duration::ZERO }
+        Self {
+            queue: Vec::new(),
+            asking: Asking::default(),
+            busy_until: Duration::ZERO,
+            next_trickle: Duration::ZERO,
+        }
     }
 
     pub fn add(
         &mut self,
         env: &mut Env,
         (items, commit): (Vec<u8>, Option<CommitKind>),
-        call: Option<CallId>,
+        (call, version): (Option<CallId>, ClusterVersion),
         then: Then,
     ) {
         let id = env.next_serial();
+        let is_large = items.len() >= LARGE_WRITE_BYTES.max(env.config.chunk_bytes + 1);
+        if let Some(bytes) = Since::new(version, items.len() as u64)
+            && is_large
+            && commit.is_some()
+            && call.is_some()
+        {
+            self.asking.add(id, bytes, env.now.steady);
+        }
         self.queue.push(QueuedItems { id, items, logged: 0, goes_last: false, commit, call, then });
     }
 
@@ -89,12 +105,27 @@ impl<Then> Staging<Then> {
     pub fn call_off(&mut self, env: &mut Env, log: &mut Log, kind: CommitKind) -> Vec<Then> {
         let dropped = self.queue.extract_if(.., |it| it.commit == Some(kind));
         let discard = |it: QueuedItems<Then>| {
+            self.asking.remove(it.id);
             if it.logged > 0 {
                 Ready::Staged(it.id).discard(env, log);
             }
             it.then
         };
         dropped.map(discard).collect()
+    }
+
+    /// Repeats the requests for memory, and drops the commits that have waited too long for it.
+    pub fn upkeep(&mut self, env: &mut Env, group: tidewater_model::GroupId) -> Vec<Then> {
+        let has_left =
+            |it: &QueuedItems<Then>| it.call.is_some_and(|call| env.callers.has_left(call));
+        let is_over = |it: &mut QueuedItems<Then>| {
+            self.asking.is_overdue(it.id, env.now.steady)
+                || self.asking.must_wait(it.id) && has_left(it)
+        };
+        let dropped = Vec::from_iter(self.queue.extract_if(.., is_over));
+        dropped.iter().for_each(|it| self.asking.remove(it.id));
+        self.asking.go_on(env, group, true);
+        dropped.into_iter().map(|it| it.then).collect()
     }
 
     /// For items that nobody waits for. They go last, however small.
@@ -124,10 +155,11 @@ impl<Then> Staging<Then> {
     /// has no memory for it.
     fn next(&self, is_follower_short: bool) -> Option<usize> {
         let must_wait = |it: &QueuedItems<_>| {
-            is_follower_short
-                && it.call.is_some()
-                && it.logged == 0
-                && it.items.len() >= LARGE_WRITE_BYTES
+            self.asking.must_wait(it.id)
+                || is_follower_short
+                    && it.call.is_some()
+                    && it.logged == 0
+                    && it.items.len() >= LARGE_WRITE_BYTES
         };
         let left = |it: &QueuedItems<_>| {
             if it.goes_last { usize::MAX } else { it.items.len() - it.logged }
@@ -139,6 +171,7 @@ impl<Then> Staging<Then> {
 
     /// Logs chunks until an item is ready, or the log has no room for more.
     pub fn log_chunks(&mut self, env: &mut Env, log: &mut Log) -> Option<(Then, Ready)> {
+        self.asking.go_on(env, log.group, false);
         loop {
             let index = self.next(env.room.is_follower_short_of_memory(log.group))?;
             let size = self.next_chunk_bytes(env, log, index)?;
@@ -154,6 +187,7 @@ impl<Then> Staging<Then> {
             log.add(env, &Item::Chunk { id, total: items.len() as u64, bytes });
             *logged += bytes.len();
             if *logged == items.len() {
+                self.asking.remove(id);
                 return Some((self.queue.remove(index).then, Ready::Staged(id)));
             }
         }

@@ -45,7 +45,7 @@ impl Home<'_> {
         }
         let overdue = blocked_since.is_some_and(|since| self.env.since(since) > TRANSACTION_GRACE);
         self.lock(db).take_writer(|_| overdue);
-        if !self.lock(db).try_take() {
+        if !self.lock(db).try_take_for_good() {
             self.leaving(db).blocked_since.get_or_insert(now);
             return false;
         }
@@ -65,7 +65,7 @@ impl Home<'_> {
         let sealed = state.databases.iter().filter_map(|(db, it)| Some((*db, it.sealed_for?)));
         let sealed: Vec<_> = sealed.map(|(db, route)| (db, state.route(route).clone())).collect();
         for (db, target) in sealed {
-            self.lock(db).try_take();
+            self.lock(db).try_take_for_good();
             self.start_move(db, &target).phase = Phase::Sealed;
             self.link(target.group).sealed += 1;
         }

@@ -283,6 +283,7 @@ fn config(net: &Net) -> io::Result<Config> {
         catalog_wait: CATALOG_WAIT,
         lease: Some(cluster.lease),
         buffer_bytes: cluster.edge.buffer.as_u64(),
+        large_write_bytes: cluster.edge.query_memory.as_u64() / 4 * 3,
         upgrade_bytes: cluster.edge.rewrite_above_bytes(),
         dormant_after: Duration::from_secs(cluster.edge.dormant_seconds),
         page_cache_bytes: cluster.edge.page_cache.as_u64(),

@@ -11,10 +11,8 @@ use std::time::Duration;
 const JAMMED_SHARE: f64 = 0.8;
 /// A jammed window adds this much to a thread's jam, and any other takes one away.
 const WEIGHT_OF_A_JAM: u32 = 4;
-/// It adds only one if the thread got less than this share of a core, since more threads may get no more. With
-/// less than the second, it counts as any other.
+/// It adds only one if the thread got less than this share of a core, since more threads may get no more.
 const RUNNING_SHARE: f64 = 0.8;
-const STARVED_SHARE: f64 = 0.35;
 /// That is 400 ms of a jam, so more than a release or a checkpoint's worst moment makes.
 const MOST_JAM: u32 = 64;
 
@@ -79,7 +77,7 @@ impl Strain {
         let share = |time: Duration| time.div_duration_f64(window.span);
         self.jam = match (share(window.jammed_time), share(window.cpu_time)) {
             (JAMMED_SHARE.., RUNNING_SHARE..) => MOST_JAM.min(self.jam + WEIGHT_OF_A_JAM),
-            (JAMMED_SHARE.., STARVED_SHARE..) => MOST_JAM.min(self.jam + 1),
+            (JAMMED_SHARE.., _) => MOST_JAM.min(self.jam + 1),
             _ => self.jam.saturating_sub(1),
         };
     }
@@ -247,7 +245,7 @@ mod tests {
         assert_eq!(run(it, (5500.0, 1.5), 1.0, 3.0), [1], "a release adds none");
         assert_eq!(run(it, (5500.0, 1.0), 1.0, 5.0), [1]);
         assert_eq!(run(it, (20_000.0, 1.0), 1.0, 0.3), [1], "nor does a burst");
-        assert_eq!(run(it, (20_000.0, 1.0), 0.2, 10.0), [1], "nor does a lack of CPU");
+        assert_eq!(run(it, (8000.0, 1.0), 0.2, 10.0), [1], "nor does a lack of CPU with no queue");
         assert_eq!(run(it, (8000.0, 1.0), 1.0, 8.0), [1, 2]);
         assert_eq!(run(it, (60_000.0, 1.0), 1.0, 1.3), [2, 3, 4, 8]);
         assert_eq!(run(it, (5500.0, 1.0), 1.0, 10.0), [8, 4, 3, 2, 1]);
@@ -260,6 +258,13 @@ mod tests {
         let it = &mut Staffing::new(3);
         assert_eq!(run(it, (40_000.0, 1.0), 0.5, 4.0), [1, 2, 3]);
         assert_eq!(run(it, (40_000.0, 1.0), 0.3, 60.0), [3]);
+    }
+
+    #[test]
+    fn a_standing_queue_gets_threads_however_little_of_a_core_each_has() {
+        let it = &mut Staffing::new(3);
+        assert_eq!(run(it, (40_000.0, 1.0), 0.1, 1.0), [1]);
+        assert_eq!(run(it, (40_000.0, 1.0), 0.1, 60.0), [1, 2, 3]);
     }
 
     #[test]

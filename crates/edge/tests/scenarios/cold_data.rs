@@ -236,6 +236,38 @@ fn a_busy_group_fetches_what_its_upgrades_will_read_before_it_logs_a_version() {
 }
 
 #[test]
+fn a_wider_stage_is_warmed_up_for_the_databases_that_it_adds() {
+    use tidewater_model::rollout::{Rollout, Stage};
+    let (mut fleet, mut versions) = (Fleet::new(), Vec::new());
+    publish(&mut fleet, &mut versions, "CREATE TABLE t1 (n)", false);
+    create(&mut fleet, 100..102);
+    let version = next_version(&versions, "UPDATE t1 SET n = 10 * n", false);
+    let staged = |at, names: &[&str]| {
+        let databases = names.iter().map(ToString::to_string).collect();
+        let (changed_at, stage) =
+            (tidewater_model::Timestamp(at), Stage { databases, millionths: 0 });
+        let mut version = version.clone();
+        let rollout = Rollout { changed_at, stage: Some(stage), ..Rollout::default() };
+        std::sync::Arc::make_mut(&mut version).rollout = Some(rollout.into());
+        GroupCall::Publish(vec![version])
+    };
+    keep_busy(&mut fleet, 100..101);
+    fleet.stall_jobs = true;
+    let idle = fleet.send(A, staged(1, &["db101"]));
+    fleet.wait(0.5);
+    assert!(fleet.is_answered(idle), "the busy database is outside this stage");
+    fleet.stall_jobs = false;
+    fleet.wait(0.5);
+    keep_busy(&mut fleet, 100..101);
+    fleet.stall_jobs = true;
+    let wider = fleet.send(A, staged(2, &["db100", "db101"]));
+    fleet.wait(0.5);
+    assert!(!fleet.is_answered(wider) && fleet.stalled_jobs() == 1);
+    fleet.stall_jobs = false;
+    fleet.reply(wider).unwrap();
+}
+
+#[test]
 fn a_warm_up_that_hangs_holds_up_no_write_and_the_version_only_for_a_while() {
     let (mut fleet, mut versions) = (Fleet::new(), Vec::new());
     publish(&mut fleet, &mut versions, "CREATE TABLE t1 (n)", false);

@@ -49,6 +49,21 @@ fn answer(fleet: &mut Fleet, call: CallId) -> Vec<Vec<Value>> {
 }
 
 #[test]
+fn a_write_that_has_waited_for_the_lock_keeps_it_while_it_reads_its_pages() {
+    use tidewater_model::sql::SqlRequest;
+    let (mut fleet, _) = cold();
+    let begin = SqlRequest { close: false, ..request("BEGIN IMMEDIATE") };
+    let session = sql_reply(fleet.run(A, DB, begin.clone())).session;
+    let write = fleet.send_sql(A, DB, request("DELETE FROM t WHERE id IN (300, 600, 900)"));
+    fleet.wait(0.5);
+    fleet.send_sql(A, DB, begin);
+    fleet.run(A, DB, SqlRequest { session, ..request("COMMIT") }).unwrap();
+    fleet.wait(0.5);
+    assert!(fleet.is_answered(write), "the later transaction went first");
+    answer(&mut fleet, write);
+}
+
+#[test]
 fn requests_that_miss_one_page_share_its_read() {
     let (mut fleet, _) = cold();
     let (first, id) = held_read(&mut fleet);

@@ -33,3 +33,4 @@ mod serving;
 mod stops;
 mod storage;
 mod sweeps;
+mod turns;

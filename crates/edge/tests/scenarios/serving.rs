@@ -160,6 +160,12 @@ fn a_read_only_transaction_reads_one_state_and_holds_up_nobody() {
 
     let mut ending = within(counted.session, "COMMIT");
     ending.commands.extend(request(COUNT).commands);
+    assert_eq!(rows(&sql_reply(fleet.run(A, DB, ending))).unwrap(), [[Value::from(2)]]);
+
+    let reader = sql_reply(fleet.run(A, DB, within(Session::default(), "BEGIN READONLY"))).session;
+    fleet.fill(A, DB, 1);
+    let mut ending = within(reader, COUNT);
+    ending.commands.extend([request("COMMIT").commands, request(COUNT).commands].concat());
     let after_its_end = rows(&sql_reply(fleet.run(A, DB, ending)));
     assert!(after_its_end.unwrap_err().is(Code::Conflict), "the old state must not be read");
 }

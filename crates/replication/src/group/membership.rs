@@ -143,6 +143,18 @@ impl RaftGroup {
         stays
     }
 
+    /// A handover that was put off takes the first gap in the owner's work, however short that would be.
+    pub fn set_unfinished(&mut self, has_unfinished: bool, cx: &Context) {
+        let has_finished =
+            std::mem::replace(&mut self.has_unfinished, has_unfinished) && !has_unfinished;
+        if let Role::Leader(leader) = &mut self.role
+            && has_finished
+            && leader.put_off_until.is_some()
+        {
+            leader.winding_down.get_or_insert(cx.now);
+        }
+    }
+
     /// Returns whether a leader that is about to go should first let the owner finish its work.
     fn wind_down(&mut self, has_successor: bool, cx: &Context) -> bool {
         let may_finish = self.has_unfinished && self.is_sound(cx) && !self.is_hung(cx);

@@ -321,7 +321,7 @@ impl Raft {
     /// for such work.
     pub fn set_unfinished(&mut self, group: GroupId, has_unfinished: bool) {
         if let Some(slot) = self.groups.get_mut(&group) {
-            slot.group.has_unfinished = has_unfinished;
+            slot.group.set_unfinished(has_unfinished, &self.cx);
         }
     }
 

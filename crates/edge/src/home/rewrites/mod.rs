@@ -10,7 +10,7 @@ mod writes;
 
 use super::Home;
 use crate::env::JobKind;
-use crate::leader::{Call, Delivery, NextTry, PUT_OFF, Try, UpgradeFailure};
+use crate::leader::{Call, Delivery, Key, NextTry, PUT_OFF, Try, UpgradeFailure};
 use crate::pages::Fault;
 use crate::scratch::ScratchFolder;
 use std::sync::Arc;
@@ -34,7 +34,7 @@ enum Ending {
 
 impl Home<'_> {
     /// Takes over an upgrade that has turned out too large for memory, with its database's lock.
-    pub(super) fn rewrite(&mut self, db: DbId, call: Option<Call>) {
+    pub(super) fn rewrite(&mut self, db: DbId, key: Key, call: Option<Call>) {
         let until = self.env.now.steady;
         if let Some(call) = call {
             self.leader.rewrites.ask_for(db, until);
@@ -42,12 +42,12 @@ impl Home<'_> {
         }
         if self.latest(db).failed_upgrade {
             self.leader.rewrites.wait(db, until, NextTry::Rehearse(None));
-            self.lock(db).release();
+            self.release(key);
         } else if self.leader.rewrites.running().is_some() {
             self.put_off(db, until, "another large database of its group goes first");
-            self.lock(db).release();
+            self.release(key);
         } else {
-            self.start_rewrite(db, false);
+            self.start_rewrite(db, Some(key));
         }
     }
 
@@ -74,13 +74,14 @@ impl Home<'_> {
             }
             let now = Some((self.latest(db).position.lsn, self.begin_work(db).newest));
             let may_start = match next {
-                NextTry::Run => self.obstacle(db).is_none() && self.lock(db).try_take(),
+                NextTry::Run => self.obstacle(db).is_none() && !self.lock(db).is_held(),
                 NextTry::Rehearse(failed_at) => {
                     failed_at != now && !self.lock(db).is_held() && !self.is_failure_held(db)
                 }
             };
             if may_start {
-                return self.start_rewrite(db, next != NextTry::Run);
+                let key = (next == NextTry::Run).then(|| self.lock(db).take());
+                return self.start_rewrite(db, key);
             }
         }
     }
@@ -122,8 +123,15 @@ impl Home<'_> {
         is_short.then(|| "a member's buffer or disk is nearly full".into())
     }
 
-    /// The caller has taken the lock, unless it is a rehearsal.
-    fn start_rewrite(&mut self, db: DbId, is_rehearsal: bool) {
+    fn release_rewritten(&mut self) {
+        let key = self.leader.rewrite_key.take().expect("only a rehearsal runs without the lock");
+        self.release(key);
+    }
+
+    /// Without the lock, it is a rehearsal.
+    fn start_rewrite(&mut self, db: DbId, key: Option<Key>) {
+        let is_rehearsal = key.is_none();
+        self.leader.rewrite_key = key;
         let (position, to) = (self.next_place(db, true).position, self.begin_work(db).newest);
         let (made, wanted) =
             self.leader.rewrites.start(Try { db, position, to, began: self.env.now.steady });
@@ -177,7 +185,7 @@ impl Home<'_> {
                 let before = Version(failure.0.0 - 1);
                 let (until, failed_at) = self.leader.rewrites.end(self.env);
                 self.leader.rewrites.wait(db, until, failed_at);
-                self.lock(db).release();
+                self.release_rewritten();
                 self.upgrade_slowly(db, before, None, Some(failure));
             }
             Ending::Further(count, failure) => {
@@ -222,7 +230,7 @@ impl Home<'_> {
             self.leader.rewrites.wait(db, until, next);
         }
         self.note_outcome(db, failure);
-        self.lock(db).release();
+        self.release_rewritten();
         // A version may have come meanwhile.
         self.leader.sweep.restart();
     }
@@ -238,7 +246,7 @@ impl Home<'_> {
         let (until, _) = self.leader.rewrites.end(self.env);
         self.discard_rewritten(db);
         self.put_off(db, until, why);
-        self.lock(db).release();
+        self.release_rewritten();
     }
 
     fn put_off(&mut self, db: DbId, until: Duration, why: &str) {

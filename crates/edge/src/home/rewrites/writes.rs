@@ -3,7 +3,7 @@
 //! It has run by then, and its caller waits. Unlike an upgrade it is never tried again by the home.
 
 use super::super::Home;
-use crate::leader::{Began, Call, LargeWrite};
+use crate::leader::{Began, Call, Key, LargeWrite};
 use crate::pages::View;
 use crate::scratch::ScratchFolder;
 use std::sync::Arc;
@@ -23,11 +23,12 @@ impl Home<'_> {
     /// Takes over the database's lock.
     pub(in crate::home) fn commit_large(
         &mut self,
+        key: Key,
         (call, done, began): (Call, Done, Began),
         rewrite: Box<Rewrite>,
         view: View,
     ) {
-        let write = LargeWrite { call, done, began, writer: rewrite.commit.writer };
+        let write = LargeWrite { key, call, done, began, writer: rewrite.commit.writer };
         self.leader.rewrites.queue_write(write, rewrite, view);
         self.start_due_write();
     }
@@ -50,8 +51,8 @@ impl Home<'_> {
     }
 
     pub(super) fn end_large_write(&mut self, outcome: Result<()>) {
-        let LargeWrite { call, done, began, .. } = self.leader.rewrites.end_write(self.env);
-        self.lock(call.db()).release();
+        let LargeWrite { key, call, done, began, .. } = self.leader.rewrites.end_write(self.env);
+        self.release(key);
         // It has passed the database by meanwhile.
         self.leader.sweep.restart();
         match outcome {
