@@ -15,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tidewater_model::NodeId;
@@ -55,6 +55,8 @@ pub(crate) type Awaited = oneshot::Receiver<Result<Bytes, CallError>>;
 pub(crate) struct Connection {
     pub peer: NodeId,
     pub traffic: Traffic,
+    /// The peer dialled it, and this node may send on it once its own has closed.
+    pub may_take_over: AtomicBool,
     net: Weak<Shared>,
     state: Mutex<State>,
     queued: Notify,
@@ -187,6 +189,7 @@ impl Connection {
         Arc::new(Self {
             peer,
             traffic,
+            may_take_over: AtomicBool::new(false),
             net: Arc::downgrade(&net.0),
             state,
             queued: Notify::new(),

@@ -9,7 +9,7 @@ use crate::frame::Traffic;
 use crate::segments::Meter;
 use crate::{Net, addresses, tls};
 use serde::{Deserialize, Serialize};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, atomic::Ordering::Relaxed};
 use std::{io, path::PathBuf, time::Duration};
 use tidewater_formats::{codec, earlier};
 use tidewater_model::config::Role;
@@ -91,9 +91,11 @@ pub(crate) async fn connect(net: Net, connection: Arc<Connection>) {
 
 fn is_answering(net: &Net, peer: NodeId) -> bool {
     let connections = net.0.connections.lock().clone();
-    connections
-        .iter()
-        .any(|it| it.peer == peer && it.is_pinged() && it.is_open() && !it.is_silent(net))
+    connections.iter().any(|it| it.peer == peer && is_known_to_work(net, it))
+}
+
+fn is_known_to_work(net: &Net, connection: &Connection) -> bool {
+    connection.is_pinged() && connection.is_open() && !connection.is_silent(net)
 }
 
 /// Makes way for a new connection once a socket opens, and closes this one when its calls have ended.
@@ -276,6 +278,7 @@ async fn adopt(net: Net, stream: impl Stream, meter: Option<Meter>, may_send: bo
     let connection = Connection::new(&net, greeting.from, greeting.traffic, began);
     connection.set_meter(&net, meter);
     if may_send {
+        connection.may_take_over.store(true, Relaxed);
         let mut outgoing = net.0.outgoing.write();
         let current =
             outgoing.entry((greeting.from, greeting.traffic)).or_insert(connection.clone());
@@ -324,11 +327,22 @@ async fn welcome(net: &Net, stream: impl Stream) -> io::Result<(Greeting, Greete
     Ok((greeting, Greeted { stream, version: agreed?, is_in_a_tunnel: false }))
 }
 
+/// Makes way for the next connection. If the peer has dialled one meanwhile, it is that one, since new dials
+/// may pass only the other way.
 fn forget(net: &Net, connection: &Arc<Connection>) {
+    let is_heir = |it: &&Arc<Connection>| {
+        (it.peer, it.traffic) == (connection.peer, connection.traffic)
+            && !Arc::ptr_eq(it, connection)
+            && it.may_take_over.load(Relaxed)
+            && is_known_to_work(net, it)
+    };
+    let connections = net.0.connections.lock().clone();
+    let heir = connections.iter().rfind(is_heir).cloned();
     let mut outgoing = net.0.outgoing.write();
     let key = (connection.peer, connection.traffic);
     if outgoing.get(&key).is_some_and(|current| Arc::ptr_eq(current, connection)) {
         outgoing.remove(&key);
+        outgoing.extend(heir.map(|heir| (key, heir)));
     }
 }
 
