@@ -1,7 +1,7 @@
 //! Passes the lake's routes from an edge to a lake node, and streams the reply back.
 //!
-//! A node that is dead, paused or cut off costs a few seconds, and then the next is tried. The
-//! caller's token goes along, and the lake node checks it again.
+//! A node that is dead, paused or cut off costs a few seconds, and then the next is tried. One that is not ready,
+//! as when its disk hangs, comes after all that are. The caller's token goes along, and the lake node checks it again.
 //!
 //! A request's connection to the lake node counts among the clients' files. The requests that are
 //! under way at one node share their checks of it.
@@ -31,14 +31,20 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::{sleep, timeout};
 use tokio_util::either::Either;
 
-/// How long a node may take to answer `/health`, in each round of tries.
-const HEALTH_TIMEOUTS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
+/// What a node is asked first in each round of tries, and how long it may take to answer.
+const ROUNDS: [Question; 3] = [
+    ("/ready", Duration::from_secs(1)),
+    ("/health", Duration::from_secs(1)),
+    ("/health", Duration::from_secs(4)),
+];
 /// A query may run for as long as its node keeps answering these checks.
 const CHECK_PERIOD: Duration = Duration::from_secs(2);
-const CHECK_TIMEOUT: Duration = Duration::from_secs(8);
+const CHECK: Question = ("/health", Duration::from_secs(8));
+const NOT_READY: io::ErrorKind = io::ErrorKind::ResourceBusy;
 /// How long a node that has stopped listening may go on with its requests.
 const STOPPING_TIME: Duration = STATEMENT_TIME.saturating_add(Duration::from_secs(10));
 
+type Question = (&'static str, Duration);
 type Sender = SendRequest<Full<Bytes>>;
 type Check = BoxFuture<'static, Result<(), io::ErrorKind>>;
 
@@ -62,13 +68,25 @@ impl Proxy {
         let config = self.net.config();
         let nodes: Vec<_> = config.with_role(Role::Lake).collect();
         let first = self.preferred.load(Relaxed);
-        for limit in HEALTH_TIMEOUTS {
-            // A node that has lost the store still answers, and another may do better.
-            let mut refusal = None;
-            for index in (first..first + nodes.len()).map(|index| index % nodes.len()) {
+        let all = Vec::from_iter((first..first + nodes.len()).map(|index| index % nodes.len()));
+        // A node that has lost the store still answers, and another may do better.
+        let (mut refusal, mut unready) = (None, Vec::new());
+        for (round, question) in ROUNDS.into_iter().enumerate() {
+            let tried = match round {
+                1 => std::mem::take(&mut unready),
+                2 if refusal.is_some() => break,
+                _ => all.clone(),
+            };
+            for index in tried {
                 let node = nodes[index];
                 let file = client_files::take(1).ok_or_else(no_file)?;
-                let Ok(sender) = self.open(node, limit, Some(file)).await else { continue };
+                let sender = match self.open(node, question, Some(file)).await {
+                    Ok(sender) => sender,
+                    Err(error) => {
+                        unready.extend((error.kind() == NOT_READY).then_some(index));
+                        continue;
+                    }
+                };
                 self.preferred.store(index, Relaxed);
                 let request = Request::from_parts(head.clone(), Full::new(body.clone()));
                 match self.exchange(node, sender, request).await {
@@ -82,11 +100,8 @@ impl Proxy {
                     Err(_) => return Err(tidewater_net::CallError::Unknown.into()),
                 }
             }
-            if let Some(refusal) = refusal {
-                return Ok(refusal);
-            }
         }
-        Err(tidewater_catalog::no_lake_node())
+        refusal.ok_or_else(tidewater_catalog::no_lake_node)
     }
 
     async fn exchange(
@@ -120,7 +135,7 @@ impl Proxy {
     async fn open(
         &self,
         node: &NodeConfig,
-        limit: Duration,
+        (path, limit): Question,
         file: Option<SemaphorePermit<'static>>,
     ) -> io::Result<Sender> {
         self.check_link(node)?;
@@ -142,8 +157,10 @@ impl Proxy {
                 }
                 drop(file);
             });
-            ask_health(&mut sender).await.map_err(io::Error::other)?;
-            Ok(sender)
+            match ask(&mut sender, path).await.map_err(io::Error::other)? {
+                StatusCode::SERVICE_UNAVAILABLE if path == "/ready" => Err(NOT_READY.into()),
+                _ => Ok(sender),
+            }
         };
         timeout(limit, attempt).await?
     }
@@ -153,7 +170,7 @@ impl Proxy {
         let mut checks = self.checks.lock();
         checks.get(&node.id).and_then(WeakShared::upgrade).unwrap_or_else(|| {
             let (proxy, id, node) = (self.clone(), node.id, node.clone());
-            let open = async move { proxy.open(&node, CHECK_TIMEOUT, None).await };
+            let open = async move { proxy.open(&node, CHECK, None).await };
             let check = open.map(|it| it.map(drop).map_err(|error| error.kind())).boxed().shared();
             checks.extend(check.downgrade().map(|check| (id, check)));
             check
@@ -185,11 +202,12 @@ fn no_file() -> Error {
     )
 }
 
-async fn ask_health(sender: &mut Sender) -> hyper::Result<()> {
-    let request = Request::get("/health").header(HOST, "localhost").body(Full::default());
+async fn ask(sender: &mut Sender, path: &str) -> hyper::Result<StatusCode> {
+    let request = Request::get(path).header(HOST, "localhost").body(Full::default());
     let response = sender.send_request(request.expect("a valid request")).await?;
+    let status = response.status();
     response.into_body().collect().await?;
-    sender.ready().await
+    sender.ready().await.map(|()| status)
 }
 
 fn strip_hop_headers(headers: &mut HeaderMap) {

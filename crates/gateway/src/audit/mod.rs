@@ -1,7 +1,8 @@
 //! The audit trail: who read the past or changed what, and when.
 //!
 //! An entry is synced to this node's disk and another's before the reply that it describes leaves,
-//! and goes from both to the catalog. So a read of the past works without the catalog.
+//! and goes from both to the catalog. So a read of the past works without the catalog. If this node's disk
+//! fails or hangs, the catalog takes its place.
 
 mod calls;
 mod copies;
@@ -13,6 +14,7 @@ pub use calls::Audited;
 
 use copies::Copies;
 use file::File;
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use std::io;
@@ -24,6 +26,7 @@ use tidewater_catalog::batch::{Batcher, batcher};
 use tidewater_model::{Code, Result, Timestamp};
 use tidewater_net::Service;
 use tokio::sync::{Mutex, Notify};
+use tokio::time::timeout;
 
 /// These are ways out of an outage, so they go on with one copy of their entry.
 const URGENT: [&str; 3] = ["revoke", "declare-dead", "vouch"];
@@ -36,6 +39,10 @@ const KEPT_ENTRIES: usize = 10 * BATCH;
 const PAUSE: Duration = Duration::from_millis(250);
 /// Between looks at whether the catalog still has what it was given.
 const CHECK_TIME: Duration = Duration::from_secs(30);
+/// A disk that takes longer for an entry may hang, so the catalog is asked as well.
+const DISK_TIME: Duration = Duration::from_secs(1);
+/// How long it is still waited for, if the catalog has failed too.
+const LONGEST_DISK_TIME: Duration = Duration::from_secs(10);
 const CATALOG_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -190,9 +197,19 @@ impl Audit {
         if entry.outcome == Outcome::Done {
             tracing::info!(target: "tidewater::audit", entry = text);
         }
-        let Err(cause) = self.0.appends.submit(text.clone()).await else { return Ok(()) };
-        // A node whose disk is full must still be able to delete a database.
-        table::insert(&self.0.router, &[text]).await.map_err(|error| {
+        let on_disk = self.0.appends.submit(text.clone()).shared();
+        if let Ok(Ok(())) = timeout(DISK_TIME, on_disk.clone()).await {
+            return Ok(());
+        }
+        // A node whose disk is full or hangs must still be able to answer a query, or delete a database.
+        let entries = [text];
+        let in_catalog = tokio::select! {
+            Ok(()) = on_disk.clone() => return Ok(()),
+            inserted = table::insert(&self.0.router, &entries) => inserted,
+        };
+        let Err(error) = in_catalog else { return Ok(()) };
+        let hangs = |_| Err(Code::Unavailable.error("this node's disk hangs"));
+        timeout(LONGEST_DISK_TIME, on_disk).await.unwrap_or_else(hangs).map_err(|cause| {
             Code::Unavailable
                 .error(format!("this can't be put in the audit trail: {cause}; {error}"))
         })
@@ -211,7 +228,7 @@ impl Audit {
     async fn keep_handing_over(self) {
         loop {
             match self.clone().hand_over().await {
-                Ok(()) => _ = tokio::time::timeout(CHECK_TIME, self.0.added.notified()).await,
+                Ok(()) => _ = timeout(CHECK_TIME, self.0.added.notified()).await,
                 Err(_) => tokio::time::sleep(4 * PAUSE).await,
             }
             tokio::time::sleep(PAUSE).await;
@@ -220,7 +237,7 @@ impl Audit {
 
     /// Says whether the catalog has all that this node had recorded. If not, it will later.
     async fn hand_over_soon(&self) -> bool {
-        let done = tokio::time::timeout(CATALOG_TIME, tokio::spawn(self.clone().hand_over())).await;
+        let done = timeout(CATALOG_TIME, tokio::spawn(self.clone().hand_over())).await;
         matches!(done, Ok(Ok(Ok(()))))
     }
 
