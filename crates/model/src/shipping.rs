@@ -15,6 +15,8 @@ use std::time::Duration;
 
 /// A lake node answers a shipment within this time, however slow its store is.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(90);
+/// A row is as much work for the lake as this many bytes.
+pub const ROW_BYTES: u64 = 256;
 
 /// From one group's leader to one lake node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,6 +32,9 @@ pub struct Shipment {
     pub part: Option<Box<Part>>,
     /// It carries nothing, and asks whether the sender is an old copy. That needs no commit.
     pub is_question: bool,
+    /// How long the group's records wait for each lake node that has lately been sent some.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waits: Option<Since<5, Vec<(NodeId, Duration)>>>,
 }
 
 /// Some of the changes of a large upgrade or a copy that has not committed yet: those of one table, in order
@@ -115,4 +120,7 @@ pub struct Receipt {
     /// For a question: the group's last incarnations that have shipped to a sound lake, the oldest first.
     #[serde(default)]
     pub incarnations: Vec<IncarnationId>,
+    /// Each group's share of what may wait for the lake, beyond what the lake has lately taken of that group.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub share_bytes: Option<Since<5, u64>>,
 }

@@ -3,6 +3,7 @@
 use crate::choices::ms;
 use crate::coverage::reached;
 use crate::store::Store;
+use crate::uneven::Sickness;
 use crate::world::{Caller, OUTSIDE, Process, STORE, World};
 use rand::Rng;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use tidewater_lake::manifest::Stored;
 use tidewater_lake::protocol::{Bulletin, HeadRead, Input, Node, Now, Offer, Output, TICK};
 use tidewater_model::NodeId;
 use tidewater_model::lineage::ClusterId;
-use tidewater_model::shipping::{Part, Receipt, Shipment};
+use tidewater_model::shipping::{LONGEST_WAIT, Part, Receipt, Shipment};
 
 pub const CLUSTER: ClusterId = ClusterId(1);
 const CALL_TIMEOUT: Duration = ms(8000);
@@ -45,8 +46,11 @@ impl World {
     ) {
         self.store.ledger.note_shipment(&shipment);
         let links: Vec<_> = shipment.records.iter().map(|it| (it.db, it.link())).collect();
+        // An edge keeps waiting for a node that is slow, but gives signs of life.
+        let is_slow = self.machine(to).sickness.is_some_and(|it| it != Sickness::ClosedPort);
+        let timeout = if is_slow { LONGEST_WAIT } else { CALL_TIMEOUT };
         let caller =
-            self.caller(from, to, CALL_TIMEOUT, move |world, receipt: Option<Option<Receipt>>| {
+            self.caller(from, to, timeout, move |world, receipt: Option<Option<Receipt>>| {
                 let receipt = receipt.flatten();
                 receipt
                     .iter()
@@ -61,7 +65,9 @@ impl World {
             world.store.ledger.note_arrival(&shipment);
             let mut shipment = shipment;
             world.store.fill_in_parts(&mut shipment.records);
-            world.step_lake(to, Input::Ship(LakeCaller::Edge(caller), shipment));
+            let delay = world.time_in_link(to, shipment.records.len(), true);
+            let input = Input::Ship(LakeCaller::Edge(caller), shipment);
+            world.hold_up(to, delay, move |world| world.step_lake(to, input));
         };
         if has_records && self.store.holds_shipments_of == Some(from) {
             reached("fault: shipment held back, then delivered twice");
@@ -113,7 +119,27 @@ impl World {
             (Now { wall: self.wall_clock(node), elapsed: self.now }, Vec::new());
         let Some(lake) = self.lakes.get_mut(&node) else { return };
         tracing::info_span!("lake", %node).in_scope(|| lake.step(input, now, &mut outputs));
-        outputs.into_iter().for_each(|output| self.carry_out(node, output));
+        for output in outputs {
+            let work = match &output {
+                Output::Write { files, .. } => files.iter().map(|(_, records)| records.len()).sum(),
+                Output::PutHead(_) => 1,
+                _ => 0,
+            };
+            let delay = self.time_on_cpu(node, work);
+            self.hold_up(node, delay, move |world| world.carry_out(node, output));
+        }
+    }
+
+    fn call_lake(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        input: impl FnOnce() -> Input<LakeCaller> + Clone + 'static,
+    ) {
+        self.send(from, to, move |world| {
+            let delay = if from == to { Duration::ZERO } else { world.time_in_link(to, 0, false) };
+            world.hold_up(to, delay, move |world| world.step_lake(to, input()));
+        });
     }
 
     fn carry_out(&mut self, node: NodeId, output: Output<LakeCaller>) {
@@ -137,13 +163,9 @@ impl World {
                 let caller = self.caller(node, to, CALL_TIMEOUT, move |world, bulletin| {
                     world.step_lake(node, Input::Answered(number, bulletin.flatten()));
                 });
-                self.send(node, to, move |world| {
-                    world.step_lake(to, Input::Offer(LakeCaller::Writer(caller), offer));
-                });
+                self.call_lake(node, to, move || Input::Offer(LakeCaller::Writer(caller), offer));
             }
-            Output::Beat(to) => {
-                self.send(node, to, move |world| world.step_lake(to, Input::Beat(node)))
-            }
+            Output::Beat(to) => self.call_lake(node, to, move || Input::Beat(node)),
             Output::ReadHead => self.ask_store(
                 node,
                 |store| store.read_head(),

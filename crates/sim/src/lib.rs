@@ -34,6 +34,7 @@ mod rollouts;
 mod script;
 mod sim;
 mod store;
+mod uneven;
 mod updates;
 mod waits;
 mod world;
@@ -57,6 +58,8 @@ pub const FIRST_RESIDENCY_SEED: u64 = 2_000_000_000;
 pub const FIRST_FLOOD_SEED: u64 = 3_000_000_000;
 /// And those from this one on, the story of read errors that pass.
 pub const FIRST_FAILING_READS_SEED: u64 = 4_000_000_000;
+/// And those from this one on, the story of uneven lake nodes.
+pub const FIRST_UNEVEN_SEED: u64 = 6_000_000_000;
 
 pub struct Outcome {
     pub coverage: Coverage,
@@ -90,6 +93,7 @@ fn play(seed: u64) -> (Duration, u64) {
     let flag = finished.clone();
     sim.spawn(async move |sim| {
         match seed {
+            FIRST_UNEVEN_SEED.. => uneven::run(&sim).await,
             FIRST_FAILING_READS_SEED.. => failing_reads::run(&sim).await,
             FIRST_FLOOD_SEED.. => floods::run(&sim).await,
             FIRST_RESIDENCY_SEED.. => residency::run(&sim).await,

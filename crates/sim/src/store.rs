@@ -50,8 +50,9 @@ impl Store {
     }
 
     pub fn write(&mut self, id: ObjectId, files: Vec<(ShardId, Vec<Taken>)>) -> Vec<Written> {
-        let write = |(place, (_, records))| {
+        let write = |(place, (_, records)): (_, (_, Vec<Taken>))| {
             let (id, mut written) = (ObjectId { offset: Some(place), ..id }, Written::default());
+            written.fresh.file.rows = records.len() as u64;
             assert!(self.files.insert(id, records).is_none(), "P5: a file was written twice");
             written.fresh.file.id = id;
             written

@@ -38,6 +38,9 @@ pub struct Machine {
     pub paused_until: Duration,
     pub clock_error_ms: i64,
     pub loses_packets: bool,
+    pub sickness: Option<crate::uneven::Sickness>,
+    /// When a narrow link will have carried what has been sent to it.
+    pub link_free_at: Duration,
 }
 
 /// One run of one node. What is meant for it is dropped once it has ended.
@@ -176,6 +179,20 @@ impl World {
     pub fn after(&mut self, delay: Duration, action: impl FnOnce(&mut Self) + 'static) {
         let key = (self.now + delay, self.next_serial());
         self.actions.insert(key, Box::new(action));
+    }
+
+    /// As [`World::after_in`], but with no delay it runs `action` at once.
+    pub fn hold_up(
+        &mut self,
+        node: NodeId,
+        delay: Duration,
+        action: impl FnOnce(&mut Self) + 'static,
+    ) {
+        if delay.is_zero() {
+            action(self)
+        } else {
+            self.after_in(self.process(node), delay, action)
+        }
     }
 
     /// Runs `action` after `delay` and any pause, unless the process has ended by then.

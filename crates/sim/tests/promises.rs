@@ -2,7 +2,7 @@
 
 use tidewater_sim::{
     Coverage, FIRST_FAILING_READS_SEED, FIRST_FLOOD_SEED, FIRST_RESIDENCY_SEED, FIRST_ROLLOUT_SEED,
-    replay_command, run,
+    FIRST_UNEVEN_SEED, replay_command, run,
 };
 
 const QUICK_SEEDS: u64 = 200;
@@ -59,6 +59,20 @@ fn the_promises_hold_through_read_errors_that_pass() {
     let reached = run_all(FIRST_FAILING_READS_SEED..FIRST_FAILING_READS_SEED + 40);
     for path in ["fault: failing reads", "counter: unread_blocks_kept"] {
         assert!(reached.contains_key(path), "no seed reached \"{path}\"");
+    }
+}
+
+#[test]
+fn p8_holds_beside_a_sick_lake_node_and_nothing_moves_when_all_are_slow() {
+    let mut reached = run_all(FIRST_UNEVEN_SEED..FIRST_UNEVEN_SEED + 20);
+    let mut further = FIRST_UNEVEN_SEED + 20..FIRST_UNEVEN_SEED + 200;
+    let places = |sickness| ["the committer", "another"].map(|it| format!("{sickness} at {it}"));
+    let sick = ["ShortOfCpu", "NarrowLink", "JammedLink", "ClosedPort"].map(places).concat();
+    for path in sick.iter().map(|it| &**it).chain(["all are slow", "a sick node had another try"]) {
+        while !reached.contains_key(&*format!("uneven: {path}")) {
+            assert!(!further.is_empty(), "no seed reached \"{path}\"");
+            reached.extend(run_all(further.by_ref().take(1)));
+        }
     }
 }
 
@@ -168,6 +182,12 @@ mod planted {
     fn no_open_transaction_is_shed() {
         let first = super::FIRST_FLOOD_SEED;
         is_caught_among(first..first + 100, "shed-a-transaction", &["overload"]);
+    }
+
+    #[test]
+    fn p8_a_sick_lake_node_loses_its_shards() {
+        let first = super::FIRST_UNEVEN_SEED;
+        is_caught_among(first..first + 20, "keep-a-laggard", &["P8"]);
     }
 
     #[test]

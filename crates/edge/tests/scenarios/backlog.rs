@@ -107,6 +107,23 @@ fn p8_a_bulk_load_waits_for_a_slow_lake_and_quiet_databases_do_not() {
     }
 }
 
+#[test]
+fn p8_holds_from_the_first_second_if_the_lake_gives_a_group_a_small_share() {
+    let mut fleet = fleet(Speed { bytes_a_second: 1500.0, ..SLOW }, 8);
+    fleet.lake.share_bytes = Some(4 << 10);
+    fleet.wait(5.0);
+    let load = |n| writer(n, "REPLACE INTO t VALUES (1, randomblob(5000))", 0);
+    let (mut lag, mut writers) = (Lag::default(), Vec::from_iter((0..8).map(load)));
+    let taken = |writers: &[Writer]| writers.iter().map(|it| it.taken).sum::<u32>();
+    lag.run(&mut fleet, &mut writers, 70);
+    assert!(taken(&writers) >= 10, "only {} writes were taken", taken(&writers));
+
+    fleet.lake.speed = Some(IDLE);
+    lag.run(&mut fleet, &mut writers, 30);
+    assert!(taken(&writers) > 300, "only {} writes were taken", taken(&writers));
+    lag.finish(&mut fleet);
+}
+
 /// An open bug: a group may have its whole floor on its way before it knows how slow the lake is.
 #[test]
 fn p8_holds_on_a_lake_too_slow_for_the_floor() {

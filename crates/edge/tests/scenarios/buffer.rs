@@ -386,35 +386,35 @@ fn a_release_leaves_room_to_delete_a_database() {
 }
 
 #[test]
-fn the_releases_of_an_outage_go_to_the_lake_a_few_at_a_time() {
+fn the_releases_of_an_outage_go_to_the_lake_in_bounded_lots() {
     let mut fleet = Fleet::new();
     let mut versions = with_app(&mut fleet, DbId(11));
     fleet.lake.down = true;
-    for n in 0..100 {
+    for n in 0..300 {
         publish(&mut fleet, &mut versions, &format!("ALTER TABLE t ADD COLUMN c{n}"), false);
     }
     fleet.wait(2.0);
     fleet.lake.down = false;
     fleet.wait(10.0);
-    assert_eq!((fleet.lake.most_versions, fleet.lake.versions.len()), (32, 101));
+    assert_eq!((fleet.lake.most_versions, fleet.lake.versions.len()), (256, 301));
 }
 
 #[test]
 fn a_group_does_not_ship_the_versions_that_the_lake_has_long_had() {
     use tidewater_model::{AppId, Version};
     let (mut fleet, mut versions) = (Fleet::new(), Vec::new());
-    for n in 0..50 {
+    for n in 0..274 {
         let sql = match n {
             0 => "CREATE TABLE t (body)".into(),
             _ => format!("ALTER TABLE t ADD COLUMN c{n}"),
         };
         versions.push(crate::serving::next_version(&versions, &sql, false));
     }
-    fleet.lake.settled_versions = vec![(AppId(1), Version(48))];
+    fleet.lake.settled_versions = vec![(AppId(1), Version(272))];
     fleet.call(A, GroupCall::Publish(versions)).unwrap();
     let published = fleet.now().wall;
     fleet.until("that time is complete", |fleet| fleet.lake.complete[&A] > published);
-    assert!(fleet.lake.versions.iter().map(|it| it.0).eq((1..=32).chain(49..=50)));
+    assert!(fleet.lake.versions.iter().map(|it| it.0).eq((1..=256).chain(273..=274)));
 }
 
 #[test]

@@ -78,6 +78,8 @@ pub struct Lake {
     /// Each is known by its place here.
     pub parts: Vec<Part>,
     pub buffered_parts: BTreeMap<PartKey, bytes::Bytes>,
+    /// What it tells each group that it may have waiting.
+    pub share_bytes: Option<u64>,
     /// If set, it works in rounds, as a real one does.
     pub speed: Option<Speed>,
     waiting: VecDeque<Sent>,
@@ -136,6 +138,8 @@ impl Lake {
         self.versions.extend(shipment.versions.iter().map(|(it, _)| it.version));
         receipt.settled_versions.clone_from(&self.settled_versions);
         receipt.judged_by = (shipment.is_question && !self.cannot_vouch).then(SnapshotId::default);
+        let share = |bytes| updates::Since::new(updates::Spoken::BUILT.newest, bytes);
+        receipt.share_bytes = self.share_bytes.and_then(share);
         receipt.has_read_head = !self.down;
         if let Some(mut part) = shipment.part {
             let stored = bytes::Bytes::from(self.parts.len().to_le_bytes().to_vec());

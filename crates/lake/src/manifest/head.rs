@@ -1,6 +1,6 @@
 //! `head`: the newest snapshot, swapped whole by one conditional put.
 
-use super::{Erasures, Lineage, Mixed, ObjectId, Scrub, Span, Split, Unused};
+use super::{Erasures, Lineage, Mixed, ObjectId, Relief, Scrub, Span, Split, Unused};
 use crate::Horizon;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +46,8 @@ pub struct Head {
     /// The same for cluster version 5, which revised the rules for those types.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revised_types_from: Option<Since<5, (SnapshotId, Timestamp)>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reliefs: Option<Since<5, Vec<Relief>>>,
 }
 
 fn not_yet() -> Timestamp {

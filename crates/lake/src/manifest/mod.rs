@@ -10,6 +10,7 @@ mod format;
 mod head;
 mod heirs;
 mod lineage;
+mod relief;
 mod scrub;
 mod shard;
 mod underway;
@@ -27,6 +28,7 @@ pub use format::{Kind, ObjectId, Stored, version_path};
 pub use head::{FreshPage, Group, Head, STAMPS_IN_PAGE, ShardHead, Stamp, Totals};
 pub use heirs::{Heritage, Inherited, MOST_SHARDS, Split};
 pub use lineage::Lineage;
+pub use relief::Relief;
 pub use scrub::{Object, Scrub};
 pub use shard::{
     Archive, Defaults, File, Lane, LaneFiles, Mixed, Replaced, Run, ShardManifest, Span, Tail,

@@ -1,8 +1,9 @@
-//! The committer: gathers offers into commits, and spreads the shards over the live nodes.
+//! The committer: gathers offers into commits, and spreads the shards over the live nodes that keep up.
 //!
 //! Every node has one, which acts only while `head` names its node or its node is taking over. Two
 //! may act at once: the conditional put lets one through, and the other then reads `head` again.
 
+use super::progress::Progress;
 use super::{Bulletin, Commit, Condition, Draft, Now, Offer, Output, State, Tag};
 use crate::manifest::Head;
 use rand::Rng;
@@ -39,6 +40,11 @@ pub(super) struct Committer<Caller> {
     /// Until then more records are expected. A shredding waits for them, and so costs no commit.
     busy_until: Duration,
     putting: Option<(State, Vec<Caller>)>,
+    pub progress: Progress,
+    /// How long a round may take on any node, with the store as slow as it is now.
+    pub by_the_store: Duration,
+    /// The committer that this node takes over from for being too slow, and that its claim relieves.
+    pub ousts: Option<NodeId>,
 }
 
 impl<Caller> Committer<Caller> {
@@ -58,6 +64,9 @@ impl<Caller> Committer<Caller> {
             next_round,
             busy_until,
             putting,
+            progress: Progress::default(),
+            by_the_store: Duration::ZERO,
+            ousts: None,
         }
     }
 
@@ -95,7 +104,7 @@ impl<Caller> Committer<Caller> {
     }
 
     pub fn stop(&mut self, out: &mut Vec<Output<Caller>>) {
-        self.base = None;
+        (self.base, self.ousts) = (None, None);
         out.extend(self.waiting.drain(..).map(|(caller, _)| Output::Answer(caller, None)));
     }
 
@@ -107,6 +116,7 @@ impl<Caller> Committer<Caller> {
         if !self.is_acting() || self.waiting.len() >= MAX_OFFERS {
             return out.push(Output::Answer(caller, None));
         }
+        self.progress.see(&offer, now.elapsed);
         if !offer.batches.is_empty() {
             self.busy_until = now.elapsed + 2 * ROUND_TIME;
         }
@@ -154,7 +164,16 @@ impl<Caller> Committer<Caller> {
         if tag.is_none() {
             owners.resize(self.shards as usize, self.me);
         }
-        let moved = spread(&mut owners, self.members.keys().copied());
+        let live = || self.members.keys().copied();
+        let mut able = Vec::from_iter(live().filter(|it| !base.head.is_relieved(*it, now.wall)));
+        let nodes = (&able[..], base.head.relieved(now.wall).next().is_some());
+        let laggard = (self.ousts.take())
+            .or_else(|| self.progress.find_laggard(&owners, nodes, self.by_the_store, now.elapsed));
+        let laggard = laggard.filter(|_| !planted("keep-a-laggard"));
+        able.retain(|node| Some(*node) != laggard);
+        // A slow node is better than none.
+        let heirs = if able.is_empty() { live().collect() } else { able };
+        let moved = spread(&mut owners, heirs.into_iter());
         // A jump takes no offer, so that the id before a record's is never a skipped one.
         let taken = if jumping { 0 } else { self.waiting.len() };
         let (callers, offers): (Vec<_>, Vec<_>) = self.waiting.drain(..taken).unzip();
@@ -170,6 +189,10 @@ impl<Caller> Committer<Caller> {
 
         let mut draft = Draft::after(base, now.wall);
         draft.head.committer = self.me;
+        if let Some(node) = laggard {
+            tracing::warn!(%node, "a lake node has fallen behind the others, which take over its work");
+            draft.head.relieve(node, now.wall);
+        }
         if naming {
             draft.found(self.cluster, self.me, self.shards);
         }
@@ -189,7 +212,9 @@ impl<Caller> Committer<Caller> {
     }
 
     fn bulletin(&self, state: &State, now: Now) -> Arc<Bulletin> {
-        Bulletin { rest: self.next_round.saturating_sub(now.elapsed), ..Bulletin::of(state) }.into()
+        let rest = self.next_round.saturating_sub(now.elapsed);
+        let share_bytes = Bulletin::share(&state.head, self.progress.rate());
+        Bulletin { rest, share_bytes, ..Bulletin::of(state) }.into()
     }
 
     fn has_gathered(&self, now: Now) -> bool {

@@ -87,6 +87,7 @@ impl<Caller> Ingester<Caller> {
             let sender = sent.sender.as_ref();
             let has_work = !sent.versions.is_empty()
                 || !sent.groups.is_empty()
+                || sent.waits.is_some()
                 || sender
                     .is_some_and(|it| !bulletin.knows(it) || bulletin.lacks_incarnation_of(it))
                 || sent.records.iter().any(|record| is_mine(record.db));

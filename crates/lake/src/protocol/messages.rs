@@ -7,17 +7,20 @@ use crate::manifest::{
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::lineage::{Link, Sender};
 use tidewater_model::record::Record;
-use tidewater_model::shipping::GroupNews;
-use tidewater_model::updates::ClusterVersion;
+use tidewater_model::shipping::{GroupNews, Shipment};
+use tidewater_model::updates::{self, ClusterVersion};
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{
     AppId, DbId, GroupId, NodeId, ShardId, SnapshotId, TableId, Timestamp, Version,
 };
+
+/// What all groups together may have waiting for each ingester, before it has shown that it can take more.
+const FIRST_BYTES: u64 = 8 << 20;
 
 /// Both clocks. Timeouts use `elapsed`, so that a step in `wall` upsets none of them.
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +51,25 @@ pub struct Offer {
     #[serde(default)]
     pub finalize: Option<ClusterVersion>,
     pub erasing: Option<Erasing>,
+    /// They are only for the committer to know, and need no commit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reports: Option<updates::Since<5, Vec<Report>>>,
+}
+
+/// A group's word on how long its records wait for each node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub group: GroupId,
+    /// Puts one group's reports in order.
+    pub mark: Timestamp,
+    pub waits: Vec<(NodeId, Duration)>,
+}
+
+impl Report {
+    pub(super) fn of(shipment: &Shipment) -> Option<updates::Since<5, Self>> {
+        let &Sender { group, mark, .. } = shipment.sender.as_ref()?;
+        Some(shipment.waits.clone()?.map(|waits| Self { group, mark, waits }))
+    }
 }
 
 impl Offer {
@@ -112,6 +134,9 @@ pub struct Bulletin {
     /// How long an ingester is to rest before its next round.
     #[serde(default)]
     pub rest: Duration,
+    /// For [`Receipt::share_bytes`](tidewater_model::shipping::Receipt::share_bytes).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub share_bytes: Option<updates::Since<5, u64>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -148,7 +173,16 @@ impl Bulletin {
             lineage: head.lineage.clone(),
             founding_shards: head.founding_shards(),
             rest: Duration::ZERO,
+            share_bytes: Self::share(head, 0),
         }
+    }
+
+    /// All groups may begin a bulk load in the same second. So their shares add up to what the lake takes in a
+    /// second at its present `rate`, or to what even a slow lake takes in a few.
+    pub(super) fn share(head: &Head, rate: u64) -> Option<updates::Since<5, u64>> {
+        let ingesters = BTreeSet::from_iter(head.shards.iter().map(|shard| shard.ingester));
+        let all = rate.max(FIRST_BYTES * ingesters.len() as u64);
+        updates::Since::new(head.version, all / head.completeness().count().max(1) as u64)
     }
 
     /// `None` if it has been split.

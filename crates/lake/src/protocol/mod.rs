@@ -12,6 +12,7 @@ mod committer;
 mod fold;
 mod ingester;
 mod messages;
+mod progress;
 mod puts;
 mod recent;
 mod round;
@@ -50,6 +51,8 @@ const DOUBT_TIME: Duration = Duration::from_secs(1);
 /// If `head` then stands still for this long, the node takes over as committer.
 const TAKEOVER_TIME: Duration = Duration::from_secs(2);
 const LONGEST_TAKEOVER_TIME: Duration = Duration::from_secs(12);
+/// It also takes over if `head` goes on for this long without its offer, while the edges wait for the committer too.
+const PASSED_OVER_TIME: Duration = Duration::from_secs(6);
 /// How long a shipment may wait for its receipt before it is refused.
 const PATIENCE: Duration = Duration::from_secs(14);
 /// The same on a node that can't commit, whose shards are by then with another.
@@ -145,6 +148,8 @@ pub struct Node<Caller> {
     unanswered_since: Option<Duration>,
     /// Since when reads have shown the same `head` while an offer waited.
     stalled_since: Option<Duration>,
+    /// Since when the committer has been seen to commit without the offer that waits.
+    passed_over_since: Option<Duration>,
     reading: bool,
     last_read: Option<Duration>,
     /// A node that can't use the store stops beating, and so loses its shards.
@@ -173,6 +178,7 @@ impl<Caller> Node<Caller> {
             next_offer: Duration::ZERO,
             unanswered_since: None,
             stalled_since: None,
+            passed_over_since: None,
             reading: false,
             last_read: None,
             store_works: false,
@@ -221,6 +227,9 @@ impl<Caller> Node<Caller> {
             Input::Ship(caller, shipment) => {
                 shipment.sender.iter().for_each(|sender| self.witness.meet(sender));
                 shipment.sender.iter().for_each(|sender| self.store_check.meet(sender));
+                if let Some(report) = Report::of(&shipment) {
+                    self.committer.progress.hear(&report, now.elapsed);
+                }
                 match self.trouble() {
                     Some(trouble) => out.push(Output::Receipt(caller, Err(trouble.error.clone()))),
                     None => self.ingester.ship(caller, shipment, now, out),
@@ -259,6 +268,7 @@ impl<Caller> Node<Caller> {
         self.ingester.advance(now, &mut self.rng, out);
         self.check_base(out);
         self.committer.replaces_a_lake = self.store_check.highest() == Heard::OF_SOME_LAKE;
+        self.committer.by_the_store = REQUESTS_IN_OFFER * self.trials.latency(now.elapsed);
         self.committer.advance(now, &mut self.rng, out);
         self.reach_committer(now, out);
         self.witness.answer(self.heard(), self.trouble().is_none(), now, out);
@@ -341,6 +351,7 @@ impl<Caller> Node<Caller> {
         match bulletin {
             Some(bulletin) => {
                 (self.unanswered_since, self.stalled_since) = (None, None);
+                self.passed_over_since = None;
                 self.store_check.hear(Heard { snapshot: bulletin.snapshot, time: bulletin.time });
                 self.witness.see_bulletin(&bulletin);
                 self.ingester.answered(bulletin, now, out);
@@ -378,24 +389,42 @@ impl<Caller> Node<Caller> {
         let seen = (state.head.committer, state.head.snapshot);
         let before = self.known.replace(seen);
         if before.is_none_or(|(committer, _)| committer != seen.0) {
-            (self.offering, self.next_beat) = (None, now.elapsed);
+            (self.offering, self.next_beat, self.passed_over_since) = (None, now.elapsed, None);
+        } else if before != Some(seen) && self.unanswered_since.is_some() {
+            self.passed_over_since.get_or_insert(now.elapsed);
         }
         if before != Some(seen) || self.stalled_since.is_none() {
             self.stalled_since = self.unanswered_since.and(Some(now.elapsed));
         }
         let stalled =
             self.stalled_since.is_some_and(|since| now.elapsed >= since + self.takeover_time(now));
-        if seen.0 == self.me || stalled {
+        let is_relieved = |node| state.head.is_relieved(node, now.wall);
+        let is_fit = self.is_able(now) && !is_relieved(self.me);
+        if seen.0 == self.me || stalled || is_fit && is_relieved(seen.0) {
+            self.committer.act(state, Some(tag), now);
+        } else if is_fit && before != Some(seen) && self.is_passed_over_by(seen.0, now) {
+            self.committer.ousts = Some(seen.0).filter(|_| !self.committer.is_acting());
             self.committer.act(state, Some(tag), now);
         } else {
             self.committer.yield_to(&state, out);
         }
     }
 
+    /// A committer that hears too little of the others keeps all shards, and can't find that it is the slow one. If
+    /// this node were the slow one, the edges would not be waiting for the committer.
+    fn is_passed_over_by(&self, committer: NodeId, now: Now) -> bool {
+        let time = PASSED_OVER_TIME.max(self.committer.by_the_store);
+        self.passed_over_since.is_some_and(|since| now.elapsed >= since + time)
+            && self.committer.progress.is_late(committer, now.elapsed)
+    }
+
+    fn is_able(&self, now: Now) -> bool {
+        self.store_works && !self.stands_aside && !self.puts.are_failing(now.elapsed)
+    }
+
     fn reach_committer(&mut self, now: Now, out: &mut Vec<Output<Caller>>) {
         let Some((to, _)) = self.known else { return };
-        let is_able = self.store_works && !self.stands_aside && !self.puts.are_failing(now.elapsed);
-        if is_able && now.elapsed >= self.next_beat {
+        if self.is_able(now) && now.elapsed >= self.next_beat {
             self.next_beat = now.elapsed + BEAT_TIME;
             out.push(Output::Beat(to));
         }

@@ -2,7 +2,7 @@
 
 use super::claims::{self, Claim, Finding};
 use super::recent::{self, Recent};
-use super::{Batch, Bulletin, Checkpoint, Offer, Output, ShardNews, Taken, Written};
+use super::{Batch, Bulletin, Checkpoint, Offer, Output, Report, ShardNews, Taken, Written};
 use crate::StoredPart;
 use crate::manifest::ObjectId;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -13,6 +13,7 @@ use tidewater_model::lineage::{Heard, Link, Rift, Sender};
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::{Receipt, Shipment};
+use tidewater_model::updates::Since;
 use tidewater_model::{AppId, DbId, NodeId, ShardId, SnapshotId, Version};
 
 /// Shards share an object up to this much of records. Larger puts are quicker side by side.
@@ -144,6 +145,13 @@ impl<Caller> Round<Caller> {
         self.waiters.push(Waiter::of(caller, &shipment, since));
         if bulletin.rift(shipment.sender.as_ref()).is_some() {
             return Vec::new();
+        }
+        if let Some(report) = Report::of(&shipment) {
+            let mut all = self.offer.reports.take().map(Since::into_inner).unwrap_or_default();
+            self.offer.reports = Some(report.map(|report| {
+                all.push(report);
+                all
+            }));
         }
         self.offer.senders.extend(shipment.sender);
         self.offer.versions.extend(shipment.versions);
@@ -338,6 +346,7 @@ impl Bulletin {
             snapshot: self.snapshot.max(particulars.snapshot),
             ingesters: self.shards.iter().map(|shard| shard.ingester).collect(),
             complete_to: self.complete_to,
+            share_bytes: self.share_bytes,
             ..particulars
         }
     }

@@ -311,4 +311,10 @@ pub struct Status {
     pub stale_regions: Vec<String>,
     /// This node expires no history until it has heard these nodes' settings.
     pub retention_waits_for: Vec<String>,
+    /// The lake nodes that fell behind, and whose work the others have for now.
+    #[serde(default)]
+    pub slow_nodes: Vec<String>,
+    /// Whether this node's own disk hangs.
+    #[serde(default)]
+    pub has_hung_disk: bool,
 }

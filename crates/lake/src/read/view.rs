@@ -251,6 +251,8 @@ impl Lake {
         let head = self.objects.newest().await?;
         let (totals, slowest) = (head.totals(), self.slowest_group(&head).await);
         let lag = slowest.map(|(since, _)| self.options.now().since(since));
+        let config = self.net.config();
+        let slow_nodes = head.relieved(self.now()).filter_map(|id| config.node(id));
         Ok(Status {
             snapshot: head.snapshot,
             oldest_snapshot: head.horizon.snapshot,
@@ -267,6 +269,8 @@ impl Lake {
             scrub_lag_seconds: self.scrub_lag(&head).as_secs(),
             stale_regions: self.stale_regions(),
             retention_waits_for: self.net.unheard_settings(),
+            slow_nodes: slow_nodes.map(|node| node.name.clone()).collect(),
+            has_hung_disk: self.disk_watch.is_hung(),
         })
     }
 }

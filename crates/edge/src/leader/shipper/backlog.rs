@@ -4,8 +4,8 @@
 //! The backlog's age would tell too late, as an edge may take writes many times faster than the lake.
 //! So a queue has credit for as much as the lake has lately taken of it, and a group's queues share a
 //! floor beyond that. Past both, a part of whatever the lake takes is spare for the databases that
-//! write least, and the others wait. The floor shrinks for a lake that has proved too slow for it. While
-//! the lake is away nobody waits, as P9 asks.
+//! write least, and the others wait. The floor is at most the group's share of what the lake lets all groups
+//! have, and shrinks for a lake that has proved too slow for it. While the lake is away nobody waits, as P9 asks.
 
 use crate::buffer::{self, Queue};
 use crate::leader::log::{Log, Ticket};
@@ -14,6 +14,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 use tidewater_model::DbId;
 use tidewater_model::changes::Changes;
+use tidewater_model::shipping::ROW_BYTES;
 
 /// A queue may hold what the lake takes of it in this time. The rest of P8's 30 s is slack, for a
 /// lake that slows down and for one large write.
@@ -27,12 +28,12 @@ const STUCK_AFTER: Duration = Duration::from_secs(30);
 const BUSY_FOR_AT_MOST: Duration = Duration::from_secs(120);
 /// The floor shrinks to this part at most.
 const FLOOR_PARTS: u64 = 64;
+/// However many groups there are, a share is this part of the floor at least.
+const SHARE_PARTS: u64 = 32;
 /// Credit takes a round or two to earn: for a new leader, after an outage, or when traffic leaps. Small
 /// writes may meanwhile take this many floors more.
 const GRACE_FLOORS: u64 = 4;
 const SMALL_COST: u64 = 4 << 10;
-/// A row is as much work for the lake as this many bytes.
-const ROW_BYTES: u64 = 256;
 /// A record's other rows are taken to be like its first, since counting them all would hold the core.
 const SAMPLED_ROWS: usize = 32;
 /// Records are counted together up to this cost.
@@ -52,6 +53,8 @@ pub fn cost(changes: &Changes, weight: u64) -> u64 {
 pub struct Backlog {
     flows: Vec<Flow>,
     floor: u64,
+    /// As the lake last gave it.
+    share: Option<u64>,
     /// The round at which the floor began to shrink, and what was held then.
     shrunk_after: Option<(Duration, u64)>,
     /// What a round takes however little it holds, once that is known.
@@ -192,6 +195,9 @@ impl Backlog {
         floor: u64,
         now: Duration,
     ) {
+        // If rounds are long whatever they hold, smaller ones would only slow the writers.
+        let share = self.share.filter(|_| self.least_round.is_zero());
+        let floor = share.map_or(floor, |share| share.clamp(floor.div_ceil(SHARE_PARTS), floor));
         let (was_in_use, mut slowest_round) = (self.is_floor_in_use(), None);
         let held = self.flows.iter().map(|flow| flow.held.cost).sum();
         let is_busy = self.busy_at.is_some_and(|time| now < time + STUCK_AFTER);
@@ -311,6 +317,10 @@ impl Backlog {
             Some((last, sum)) if *last == ticket => *sum += cost,
             _ => flow.logged.push_back((ticket, cost)),
         }
+    }
+
+    pub fn note_share(&mut self, bytes: u64) {
+        self.share = Some(bytes);
     }
 
     pub fn is_lake_away(&self) -> bool {

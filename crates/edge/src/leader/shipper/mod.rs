@@ -9,12 +9,13 @@ mod catch_up;
 mod cursor;
 mod held_back;
 mod routes;
+mod waits;
 
 pub use backlog::cost;
 
 use super::log::Log;
 use super::rifts::Rifts;
-use crate::buffer::Segment;
+use crate::buffer::{Segment, weight};
 use crate::entry::Item;
 use crate::env::{Env, Output, ShipmentId};
 use crate::replica::Replica;
@@ -23,27 +24,34 @@ use cursor::{Cursor, Load, Mark, Span};
 use rand::seq::IndexedRandom;
 use routes::{Dealt, Route, Watermarks, ingester_of, learn_ingesters};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{io, sync::Arc, time::Duration};
+use std::{io, ops::Range, sync::Arc, time::Duration};
 use tidewater_engine::Commit;
 use tidewater_model::lineage::{IncarnationId, Sender};
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::{GroupNews, Part, Receipt, Shipment};
+use tidewater_model::updates::Since;
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, DbId, GroupId, NodeId, Position, Timestamp, Version};
 use tidewater_replication::Disk;
+use waits::Waits;
 
 const SHIPMENTS_IN_FLIGHT: usize = 512;
 const NEWS_IN_FLIGHT: usize = 8;
-/// How many versions one shipment carries, and how many copies of versions may be on their way.
-const VERSIONS_AT_ONCE: usize = 32;
-const VERSIONS_IN_FLIGHT: usize = 2 * VERSIONS_AT_ONCE;
+/// How many versions one shipment carries. Past the first number it takes more only while they are small.
+const VERSIONS_AT_ONCE: Range<usize> = 32..256;
+const VERSIONS_BYTES: usize = 1 << 20;
+/// How many copies of them may be on their way.
+const VERSIONS_IN_FLIGHT: usize = 2;
+/// A lake node that leaves a shipment unanswered for this long may be the slow one.
+const LATE: Duration = Duration::from_secs(3);
 const NEWS_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Shipper {
     queues: Vec<Cursor>,
     pub backlog: Backlog,
+    waits: Waits,
     flights: BTreeMap<u64, Flight>,
     /// The same for parts from the buffer.
     parts: BTreeMap<u64, Span>,
@@ -52,7 +60,7 @@ pub struct Shipper {
     split_into: u32,
     last_shipped: Duration,
     last_news: Duration,
-    /// The lake node that gets the group's news, until it fails.
+    /// The lake node that gets the group's news, until it fails or is late.
     contact: Option<NodeId>,
     /// How many of the group's versions the lake has.
     versions_taken: u64,
@@ -71,6 +79,9 @@ pub struct Shipper {
 
 /// A shipment that has had no receipt.
 pub struct Flight {
+    number: u64,
+    to: NodeId,
+    sent: Duration,
     spans: Vec<Span>,
     /// Where its spans are instead, if other shipments have records of them too.
     dealt: Option<u64>,
@@ -89,6 +100,13 @@ impl Flight {
     fn has_records(&self) -> bool {
         !self.spans.is_empty() || self.dealt.is_some()
     }
+}
+
+/// What a group says of itself in a shipment.
+#[derive(Default)]
+struct Word {
+    news: Option<GroupNews>,
+    waits: Option<Since<5, Vec<(NodeId, Duration)>>>,
 }
 
 /// Records that are ready to ship, and those that must first be read off the core.
@@ -230,7 +248,7 @@ impl Shipper {
             }
             match to {
                 _ if load.spans.is_empty() => {}
-                Route::One(to) => _ = self.ship(env, replica, to, load, None),
+                Route::One(to) => _ = self.ship(env, replica, to, load, Word::default()),
                 route => self.deal(env, replica, &route, load),
             }
         }
@@ -246,7 +264,8 @@ impl Shipper {
         let (spans, watermarks) = (load.spans, Watermarks::default());
         self.dealt.insert(id, Dealt { spans, watermarks, unanswered: hands.len() });
         for (to, records) in hands {
-            self.ship(env, replica, to, Load { spans: Vec::new(), records }, None).dealt = Some(id);
+            self.ship(env, replica, to, Load { spans: Vec::new(), records }, Word::default())
+                .dealt = Some(id);
         }
     }
 
@@ -277,7 +296,13 @@ impl Shipper {
         (record.lsn, record.changes) = (at.lsn, commit.changes.clone());
         (record.writer, record.own_schema) = (commit.writer, commit.own_schema.clone());
         if let Some(to) = ingester_of(&env.ingesters, db) {
-            self.ship(env, replica, to, Load { spans: Vec::new(), records: vec![record] }, None);
+            self.ship(
+                env,
+                replica,
+                to,
+                Load { spans: Vec::new(), records: vec![record] },
+                Word::default(),
+            );
         }
     }
 
@@ -301,21 +326,43 @@ impl Shipper {
     /// Also sends versions that no record has taken along, and asks who the ingesters are.
     /// A group that may be an old copy calls no time complete, since the lake never takes that back.
     pub fn ship_news(&mut self, env: &mut Env, replica: &Replica, is_trusted: bool) {
+        if has_ticked(env, self.last_news, NEWS_EVERY) {
+            self.leave_a_late_contact(env);
+        }
         let news = self.news(replica).filter(|news| is_trusted || *news == GroupNews::Register);
         let versions_taken = self.versions_taken.max(replica.state.confirmed_versions);
         let has_versions = versions_taken < replica.state.versions.count() as u64;
         let is_lost = self.contact.is_none() || env.ingesters.is_empty();
-        let in_flight = self.flights.values().filter(|flight| !flight.has_records()).count();
+        let is_for_contact = |it: &&Flight| self.contact.is_none_or(|contact| contact == it.to);
+        let in_flight = self.flights.values().filter(is_for_contact);
+        let in_flight = in_flight.filter(|flight| !flight.has_records()).count();
         let is_due = self.contact.is_none() && in_flight == 0
             || has_ticked(env, self.last_news, NEWS_EVERY) && in_flight < NEWS_IN_FLIGHT;
         let has_begun_again = env.raft.vouched_incarnation(replica.id) != self.told_incarnation;
-        if !is_due || !(news.is_some() || has_versions || is_lost || has_begun_again) {
+        if !is_due {
+            return;
+        }
+        let waits = Some(self.waits.report(&env.ingesters, env.now.steady));
+        let waits = waits.filter(|it| !it.is_empty() && env.config.lakes.len() > 1);
+        let waits = waits.and_then(|it| Since::new(replica.state.cluster_version, it));
+        let is_held_up = waits.as_ref().is_some_and(|all| all.iter().any(|it| it.1 >= LATE));
+        if !(news.is_some() || has_versions || is_lost || has_begun_again || is_held_up) {
             return;
         }
         let any = || env.config.lakes.choose(&mut env.random).copied();
         let Some(contact) = self.contact.or_else(any) else { return };
         (self.contact, self.last_news) = (Some(contact), env.now.steady);
-        self.ship(env, replica, contact, Load::default(), news);
+        self.ship(env, replica, contact, Load::default(), Word { news, waits });
+    }
+
+    /// History is complete only as far as the news has come, and the word on a slow node must get past that node.
+    fn leave_a_late_contact(&mut self, env: &mut Env) {
+        let late = self.flights.values().filter(|it| env.since(it.sent) >= LATE);
+        let late = BTreeSet::from_iter(late.map(|flight| flight.to));
+        if self.contact.map_or(!late.is_empty(), |contact| late.contains(&contact)) {
+            let others = Vec::from_iter(env.config.lakes.iter().filter(|it| !late.contains(it)));
+            self.contact = others.choose(&mut env.random).map(|it| **it).or(self.contact);
+        }
     }
 
     fn ship(
@@ -324,19 +371,25 @@ impl Shipper {
         replica: &Replica,
         to: NodeId,
         load: Load,
-        news: Option<GroupNews>,
+        Word { news, waits }: Word,
     ) -> &mut Flight {
         let (group, number) = (replica.id, env.next_serial());
         let state = &replica.state;
         let incarnation = env.raft.vouched_incarnation(group);
         let sender =
             Some(Sender { incarnation, ..state.lineage.sender(group, state.time, state.retired) });
-        let (versions, count) = self.versions_to_carry(replica);
+        let (versions, count) = self.versions_to_carry(replica, to, env.now.steady);
         let held_back = news.map(|_| Vec::from_iter(held_back::news(replica)));
         let untold = held_back.iter().flatten().filter(|it| !self.told_held_back.contains(it));
         let groups = untold.copied().chain(news).map(|news| (group, news)).collect();
         let (carried_versions, as_of) = (versions.len(), state.time);
+        if !load.records.is_empty() {
+            self.waits.begin(to, number, load.records.iter().map(weight).sum(), env.now.steady);
+        }
         let flight = Flight {
+            number,
+            to,
+            sent: env.now.steady,
             spans: load.spans,
             dealt: None,
             versions: count,
@@ -347,8 +400,14 @@ impl Shipper {
             as_of,
         };
         metrics::counter!("tidewater_shipped_records_total").increment(load.records.len() as u64);
-        let shipment =
-            Shipment { sender, records: load.records, versions, groups, ..Shipment::default() };
+        let shipment = Shipment {
+            sender,
+            records: load.records,
+            versions,
+            groups,
+            waits,
+            ..Shipment::default()
+        };
         env.outputs.push(Output::Ship(ShipmentId { group, number }, to, shipment));
         self.flights.entry(number).or_insert(flight)
     }
@@ -358,22 +417,36 @@ impl Shipper {
     fn versions_to_carry(
         &mut self,
         replica: &Replica,
+        to: NodeId,
+        now: Duration,
     ) -> (Vec<(Arc<StoredVersion>, Timestamp)>, u64) {
         let state = &replica.state;
         let taken = self.versions_taken.max(state.confirmed_versions) as usize;
         let first = if self.missing.is_empty() { taken } else { 0 };
         let wanted = |at, app, version| at >= taken || self.missing.contains(&(app, version));
-        let places: Vec<_> = state.versions.places(first, wanted).take(VERSIONS_AT_ONCE).collect();
-        let in_flight = || self.flights.values().map(|it| it.carried_versions).sum::<usize>();
-        if !places.is_empty() && in_flight() + places.len() > VERSIONS_IN_FLIGHT {
-            return (Vec::new(), taken as u64);
-        }
-        let count = places.last().map_or(taken, |last| taken.max(last + 1));
+        let places =
+            Vec::from_iter(state.versions.places(first, wanted).take(VERSIONS_AT_ONCE.end));
         if places != self.next_versions.0 {
-            let versions = places.iter().map(|at| state.versions.for_lake(*at)).collect();
+            let (mut versions, mut bytes) = (Vec::new(), 0);
+            for at in &places {
+                if versions.len() < VERSIONS_AT_ONCE.start || bytes < VERSIONS_BYTES {
+                    let (version, time) = state.versions.for_lake(*at);
+                    bytes += version.bytes();
+                    versions.push((version, time));
+                }
+            }
             self.next_versions = (places, versions);
         }
-        (self.next_versions.1.clone(), count as u64)
+        let (places, versions) = &self.next_versions;
+        let Some(last) = places[..versions.len()].last() else { return (Vec::new(), taken as u64) };
+        // Those that a slow node holds must not keep the others from getting them.
+        let is_awaited = |it: &&Flight| it.to == to || now < it.sent + LATE;
+        let in_flight = self.flights.values().filter(is_awaited).map(|it| it.carried_versions);
+        let most = VERSIONS_IN_FLIGHT * versions.len().max(VERSIONS_AT_ONCE.start);
+        match in_flight.sum::<usize>() + versions.len() <= most {
+            true => (versions.clone(), taken.max(last + 1) as u64),
+            false => (Vec::new(), taken as u64),
+        }
     }
 
     /// Returns the shipment's number, unless no lake node is known.
@@ -412,13 +485,16 @@ impl Shipper {
         receipt: Option<Receipt>,
     ) {
         let said = receipt.iter().flat_map(|receipt| receipt.watermarks.iter().copied()).collect();
-        let had_records = flight.has_records();
+        let (had_records, is_dealt) = (flight.has_records(), flight.dealt.is_some());
         let (spans, watermarks) = self.answered(&mut flight, said);
         let mut took_records = false;
         for span in &spans {
             took_records |= self.queues[span.queue].settle(span, &watermarks, env.now.steady);
         }
         self.has_unlogged |= took_records;
+        let has_watermarks = receipt.as_ref().is_some_and(|it| !it.watermarks.is_empty());
+        let took_some = has_watermarks && (took_records || is_dealt);
+        self.waits.end(flight.to, flight.number, took_some, env.now.steady);
         let Some(receipt) = receipt else {
             metrics::counter!("tidewater_failed_shipments_total").increment(1);
             self.contact = None;
@@ -446,6 +522,7 @@ impl Shipper {
         self.versions_taken = self.versions_taken.max(taken);
         let shards = receipt.ingesters.len() as u32;
         learn_ingesters(env, receipt.ingesters, receipt.heard.snapshot);
+        receipt.share_bytes.into_iter().for_each(|share| self.backlog.note_share(*share));
         match flight.news {
             Some(GroupNews::Register) if shards > 0 => {
                 log.advance_clock(receipt.complete_to);
