@@ -19,7 +19,7 @@ No answer can be right without the rows, so containing the damage was the wrong 
 
 ## What is left
 
-It now takes two faults to stop anything: the damage, and either a second damaged object or a restart of the writer within about a minute of the write. A node whose quarter of `cache` is full
+[Early spares](early-spares.md) have since closed most of these gaps. At the time, it took two faults to stop anything: the damage, and either a second damaged object or a restart of the writer within about a minute of the write. A node whose quarter of `cache` is full
 keeps no more originals. Scrubbing doesn't read spares. A large upgrade's parts have no original.
 
 ## Compressing young layers less

@@ -15,6 +15,7 @@ fail rests for up to 40 s.
 
 **Still open.** No spare room is kept for the commit that moves the horizon. That has not been tried. A spare object alone would not do: ingest
 would take its room first, and expiry must also write a new base for each table. `stop_shorter_retention_cannot_free_a_store_that_takes_no_put`
-is expected to fail.
+is expected to fail. Its quota is below what the lake needs before the expiry, so no spare room that is given up would bring the store under it. Only deleting a file that `head`
+still names would, and that file may have live rows, which a crash before the next put would lose.
 
 **Test.** `stop_failed_compactions_keep_the_store_full` and `a_job_that_the_store_has_no_room_for_leaves_no_file`.

@@ -122,6 +122,13 @@ impl Canvass {
         self.witness.lock()
     }
 
+    /// Keeps an id that this node is about to tell of.
+    pub async fn keep(&self, id: SnapshotId) {
+        self.witness().keep(id);
+        let written = self.witness().written();
+        written.await;
+    }
+
     pub fn testimony(&self) -> Testimony {
         let (is_sure, testimony) = (self.knowledge.lock().is_sure(), self.witness().testimony);
         Testimony { announced: testimony.announced.filter(|_| is_sure), ..testimony }

@@ -5,13 +5,15 @@
 
 use object_store::path::Path;
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use tidewater_model::planted::planted;
 use tidewater_model::{Code, Error};
 
 /// Past this many, an object's damage is still an error for its reader, but is not listed.
-const MOST_LISTED: usize = 32;
+const MOST_LISTED: usize = 1024;
+const RECHECKED_AT_ONCE: usize = 32;
 pub(crate) const ADVICE: &str = "an operator must copy it back from a backup of the bucket";
 
 /// Some of a Parquet file's bytes, which are fetched and checked as one.
@@ -82,6 +84,11 @@ impl Damage {
 
     pub fn has(&self, path: &Path) -> bool {
         self.0.lock().contains_key(path)
+    }
+
+    /// They are drawn at random, so that each has its turn.
+    pub fn some_to_recheck(&self) -> Vec<(Path, Extent)> {
+        self.all().into_iter().choose_multiple(&mut rand::rng(), RECHECKED_AT_ONCE)
     }
 
     pub fn all(&self) -> BTreeMap<Path, Extent> {

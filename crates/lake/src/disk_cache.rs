@@ -2,7 +2,7 @@
 //!
 //! Pieces are appended to segments, and leave only with a whole segment. A segment is a file with no name, so
 //! none outlasts the process. Each piece is checked against the lake's own checksum when it is read, and a
-//! disk that fails or lies only costs a request to the store.
+//! disk that fails, hangs or lies only costs a request to the store.
 
 use crate::damage::Piece;
 use crate::manifest::ObjectId;
@@ -16,13 +16,18 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 const SEGMENTS: u64 = 64;
 /// So that the index takes no more than 100 MB.
 const PIECES_IN_SEGMENT: usize = 28_000;
 /// While this much waits for the disk, further pieces aren't kept.
 const UNWRITTEN_BYTES: usize = 64 << 20;
+/// So that a disk which hangs doesn't take all the threads for blocking work, which ingest needs too.
+const READS_AT_ONCE: usize = 128;
+const WRITES_AT_ONCE: usize = 16;
+/// A read that takes longer goes to the store.
+const READ_TIME: Duration = Duration::from_secs(2);
 /// A segment that was used this lately doesn't give way. A scan that is larger than the cache would
 /// otherwise push out each piece just before it needs that again.
 const BUSY_TIME: Duration = Duration::from_secs(10 * 60);
@@ -39,6 +44,8 @@ pub(crate) struct DiskCache {
     most_bytes: u64,
     runtime: Handle,
     unwritten: Arc<Semaphore>,
+    readers: Arc<Semaphore>,
+    writers: Arc<Semaphore>,
     state: Mutex<State>,
 }
 
@@ -77,7 +84,18 @@ impl DiskCache {
         let (segments, generation) = (Vec::new(), Generation(0));
         let state = State { segments, generation, head_read_at: Instant::now() }.into();
         let (runtime, unwritten) = (Handle::current(), Semaphore::new(UNWRITTEN_BYTES).into());
-        (most_bytes > 0).then(|| Self { folder, most_bytes, runtime, unwritten, state }.into())
+        let [readers, writers] = [READS_AT_ONCE, WRITES_AT_ONCE].map(Semaphore::new).map(Arc::new);
+        let cache = Self { folder, most_bytes, runtime, unwritten, readers, writers, state };
+        (most_bytes > 0).then(|| cache.into())
+    }
+
+    /// Runs work that may block, once it is its turn.
+    fn in_background<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) {
+        let writers = self.writers.clone();
+        self.runtime.spawn(async move {
+            let _turn = writers.acquire().await;
+            tokio::task::spawn_blocking(work).await
+        });
     }
 
     pub fn generation(&self) -> Generation {
@@ -106,8 +124,15 @@ impl DiskCache {
                 .increment(bytes.len() as u64);
             Some(bytes.into())
         };
-        let reading = self.runtime.spawn_blocking(move || found.into_iter().map(read).collect());
-        reading.await.unwrap_or(none)
+        let readers = self.readers.clone();
+        let reading = async move {
+            let turn = readers.acquire_owned().await;
+            let read_all = move || (turn, found.into_iter().map(read).collect()).1;
+            tokio::task::spawn_blocking(read_all).await.ok()
+        };
+        // The caller's own runtime may have no timers.
+        let reading = self.runtime.spawn(async { timeout(READ_TIME, reading).await.ok()? });
+        reading.await.ok().flatten().unwrap_or(none)
     }
 
     /// Writes pieces in the background, if there is room. They must have checksums.
@@ -118,7 +143,7 @@ impl DiskCache {
             return;
         };
         let cache = self.clone();
-        self.runtime.spawn_blocking(move || {
+        self.in_background(move || {
             let (_room, allowed) = (room, cache.allowed_bytes());
             for (start, bytes) in pieces {
                 let key = (id.file_key(), start);
@@ -177,7 +202,9 @@ impl DiskCache {
         let mut state = self.state.lock();
         state.generation.0 += 1;
         let dropped = std::mem::take(&mut state.segments);
-        self.runtime.spawn_blocking(move || drop(dropped));
+        if !dropped.is_empty() {
+            self.in_background(move || drop(dropped));
+        }
     }
 
     /// Drops the old segments, and those whose room others on the disk now need.
@@ -186,7 +213,7 @@ impl DiskCache {
             self.clear();
         }
         let cache = self.clone();
-        self.runtime.spawn_blocking(move || {
+        self.in_background(move || {
             let allowed = cache.allowed_bytes();
             let mut state = cache.state.lock();
             let mut dropped =

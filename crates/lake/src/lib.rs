@@ -22,6 +22,7 @@ mod keys;
 pub mod layout;
 mod leases;
 pub mod manifest;
+mod mending;
 mod needed;
 mod newest;
 mod node;

@@ -34,7 +34,9 @@ impl Lake {
     /// A `head` whose id is at least any that a node has given as the newest.
     pub(crate) async fn confirmed_head(&self) -> Outcome<Arc<Head>> {
         let head = self.confirm_head().await?;
-        self.objects.canvass.iter().for_each(|it| it.witness().keep(head.snapshot));
+        if let Some(canvass) = &self.objects.canvass {
+            canvass.keep(head.snapshot).await;
+        }
         Ok(head)
     }
 

@@ -17,7 +17,7 @@ use crate::read::plan::Target;
 use crate::read::scan::{deleted, read};
 use crate::read::source::{Purpose, Values, Want};
 use crate::{ALL_DATABASES, Cut, Lake, Rows};
-use futures::{TryStreamExt, future::try_join_all};
+use futures::{FutureExt, TryStreamExt, future::try_join_all};
 use object_store::{ObjectStoreExt, PutOptions, path::Path};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -200,8 +200,9 @@ impl Lake {
                 None
             }
             Call::Announce(snapshot) => {
-                self.objects.canvass.as_ref()?.witness().note_announced(*snapshot);
-                call.reply(&());
+                let mut witness = self.objects.canvass.as_ref()?.witness();
+                witness.note_announced(*snapshot);
+                self.spawn(witness.written().map(move |_| call.reply(&())));
                 None
             }
             Call::Volunteer(snapshot) => {
@@ -368,7 +369,7 @@ impl Lake {
         let (written, bytes) =
             bundle(try_join_all(Vec::from_iter(files.into_iter().map(encode))).await?);
         let path = written[0].fresh.file.id.path(Some(first), Kind::Parquet);
-        self.objects.put(&path, bytes.clone()).await?;
+        self.put_fresh(&path, id, bytes.clone()).await?;
         written.iter().for_each(|it| self.objects.cache.originals.keep(&it.fresh.file, &bytes));
         Ok(written)
     }

@@ -36,12 +36,17 @@ const PUT_ERROR_TIME: Duration = Duration::from_secs(60);
 /// How often, and for how long, a reader looks for the first commit since this node started. That
 /// may have to take over from a committer that is gone.
 const FIRST_COMMIT: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(8));
+/// A look for a spare must add little to a read that fails because the whole store does.
+const SPARE_LOOK: Limit = Limit::Time(Duration::from_secs(2));
+pub(crate) const REFUSED_BY_STORE: &str = "the store's own checksum of it is wrong";
 const UNREADABLE: &str = "can't be read";
 const FAILED_TO: &str = "the object store failed to";
 /// S3's code for a range that an object is too short for.
 const PAST_THE_END: &str = "InvalidRange";
 /// How many requests one task makes at a time.
 pub(crate) const CONCURRENCY: usize = 32;
+/// A burst of releases adds two small objects to a commit for each app, and all ingest waits for them.
+const COMMIT_CONCURRENCY: usize = 256;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub(crate) enum Fault {
@@ -148,7 +153,7 @@ impl Objects {
         let checked = match checked {
             Ok(checked) => checked,
             Err(Fault::Failed(error)) if error.message.contains(DAMAGED_OBJECT) => {
-                Err("the store's own checksum of it is wrong".into())
+                Err(REFUSED_BY_STORE.into())
             }
             Err(Fault::Failed(error)) if error.message.contains(PAST_THE_END) => {
                 Err("it is cut short".into())
@@ -185,7 +190,7 @@ impl Objects {
     /// that the store doesn't have.
     pub async fn recheck_damage(&self) -> Vec<Path> {
         let mut gone = Vec::new();
-        for (path, extent) in self.damage.all() {
+        for (path, extent) in self.damage.some_to_recheck() {
             let read = match extent {
                 Extent::Whole => self.whole(&path).await.map(drop),
                 Extent::Pieces(pieces) => self.pieces(&path, pieces).await.map(drop),
@@ -208,6 +213,12 @@ impl Objects {
     pub async fn find(&self, path: &Path) -> Outcome<()> {
         let look = self.store.get_opts(path, get_options(path).with_head(true));
         request("find", path, look).await.map(drop)
+    }
+
+    /// Whether the store says at once that it has the object.
+    pub async fn has_at_hand(&self, path: &Path) -> bool {
+        let options = GetOptions { extensions: SPARE_LOOK.into(), ..GetOptions::default() };
+        request("find", path, self.store.get_opts(path, options.with_head(true))).await.is_ok()
     }
 
     /// Those that the store doesn't have. It may have been swapped since they were put, so a writer
@@ -379,7 +390,10 @@ impl Objects {
         let puts =
             commit.objects.into_iter().map(async |(path, bytes)| self.put(&path, bytes).await);
         let puts: Vec<_> = puts.collect();
-        futures::stream::iter(puts).buffer_unordered(CONCURRENCY).try_collect::<()>().await?;
+        futures::stream::iter(puts)
+            .buffer_unordered(COMMIT_CONCURRENCY)
+            .try_collect::<()>()
+            .await?;
         let mode = match commit.condition {
             Condition::Absent => PutMode::Create,
             Condition::Matches(tag) => {
@@ -565,7 +579,7 @@ impl Missed {
     const MOST: usize = 100;
 
     /// The `head` to plan from next. An object that a newer `head` still names is really lost. Once it is
-    /// listed as that, one more try may find its spare.
+    /// listed as that, one more try may do without it.
     pub async fn replan(&mut self, objects: &Objects, fault: Fault) -> Outcome<Arc<Head>> {
         match fault {
             Fault::Gone(path) if self.0.iter().filter(|it| **it == path).count() > 1 => {

@@ -3,12 +3,12 @@
 //! Such a file is followed in its object by the XOR of its eighths, its length and a magic. If a piece
 //! fails its checksum, each eighth in turn is rebuilt from the others, until the piece passes. That
 //! mends any damage within one eighth. The object stays as it is, and is still listed as damaged.
+//! The embedded store refuses a damaged block, so it is asked for the bytes as they are.
 
 use crate::damage::{Extent, Piece};
-use crate::manifest::{Kind, ObjectId};
-use crate::objects::{Objects, Outcome, get_exactly};
+use crate::objects::{Fault, Objects, Outcome, REFUSED_BY_STORE, get_exactly};
 use bytes::Bytes;
-use object_store::ObjectStoreExt;
+use object_store::GetOptions;
 use object_store::path::Path;
 use std::ops::Range;
 use tidewater_model::updates::{ClusterVersion, Since};
@@ -75,29 +75,7 @@ fn mend(stored: &[u8], (start, file_bytes): (u64, usize), piece: &Piece) -> Opti
     })
 }
 
-fn spare_path(path: &Path) -> Option<Path> {
-    let spare = ObjectId::from_path(path)?.spare().path(None, Kind::Parquet);
-    Some(path.parent()?.join(spare.filename()?))
-}
-
 impl Objects {
-    /// As [`Objects::pieces`], for the file that lies at this range of the object. If parity is no help, it
-    /// tries the file's [spare](crate::compact::spares). The object is listed as damaged or missing all the same.
-    pub async fn mended_pieces(
-        &self,
-        path: &Path,
-        file: Range<u64>,
-        pieces: Vec<Piece>,
-    ) -> Outcome<Vec<Bytes>> {
-        match self.pieces_by_parity(path, file.clone(), pieces.clone()).await {
-            Err(fault) if self.is_damaged_or_lost(&fault) => {
-                let spare = spare_path(path).filter(|_| file.start == 0).ok_or(fault.clone())?;
-                self.pieces_by_parity(&spare, file, pieces).await.or(Err(fault))
-            }
-            read => read,
-        }
-    }
-
     /// Checks the parity of the file that lies at this range of an object of this size, if it has any.
     pub async fn check_parity(&self, path: &Path, file: Range<u64>, size: u64) -> Outcome<()> {
         let bytes = file.end - file.start;
@@ -113,7 +91,8 @@ impl Objects {
         self.get_checked((path, || Extent::Whole), get, check).await.map(drop)
     }
 
-    async fn pieces_by_parity(
+    /// As [`Objects::pieces`], for the file that lies at this range of the object.
+    pub async fn pieces_by_parity(
         &self,
         path: &Path,
         file: Range<u64>,
@@ -123,12 +102,20 @@ impl Objects {
             Err(fault) if fault.is_damage() => fault,
             read => return read,
         };
+        let is_refused =
+            matches!(&fault, Fault::Failed(it) if it.message.contains(REFUSED_BY_STORE));
+        let get = async |range: Range<u64>| {
+            let version = is_refused.then(|| tidewater_store::UNCHECKED.into());
+            let options =
+                GetOptions { range: Some(range.into()), version, ..GetOptions::default() };
+            self.store.get_opts(path, options).await.ok()?.bytes().await.ok()
+        };
         let mended = async {
             let bytes = file.end - file.start;
             let end = file.start + size_with_parity(bytes);
-            let trailer = self.store.get_range(path, end - TRAILER_BYTES..end).await.ok()?;
+            let trailer = get(end - TRAILER_BYTES..end).await?;
             (file_bytes_in(&trailer) == Some(bytes)).then_some(())?;
-            let stored = self.store.get_range(path, file.start..end).await.ok()?;
+            let stored = get(file.start..end).await?;
             (stored.len() as u64 == end - file.start).then_some(())?;
             pieces
                 .iter()

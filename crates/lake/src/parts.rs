@@ -27,6 +27,7 @@ use tidewater_model::shipping::{Part, Receipt};
 use tidewater_model::{Code, DbId, Lsn, Result, ShardId, SnapshotId, TableId};
 use tokio::time::Instant;
 
+pub(crate) const PINS_FOLDER: &str = "pins";
 /// How long a part counts as lost before the store is asked again. It may be copied back.
 const LOST_TIME: Duration = Duration::from_secs(30);
 
@@ -95,7 +96,7 @@ impl Mixed {
 }
 
 fn pin_folder(shard: ShardId) -> String {
-    format!("pins/{shard}")
+    format!("{PINS_FOLDER}/{shard}")
 }
 
 fn receipt_path(shard: ShardId, db: DbId, lsn: Lsn, key: PartKey) -> Path {
@@ -175,7 +176,7 @@ impl Lake {
         self.objects.put(&pin.into(), Bytes::new()).await?;
         let (Written { fresh, held }, bytes) =
             self.on_own_thread(async move { Ok(encode_part(id, part)) }).await?;
-        self.objects.put(&id.path(Some(shard), Kind::Parquet), bytes).await?;
+        self.put_fresh(&id.path(Some(shard), Kind::Parquet), id, bytes).await?;
         metrics::counter!("tidewater_lake_upgrade_parts_total").increment(1);
         let stored = StoredPart {
             id,

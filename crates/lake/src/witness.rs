@@ -10,10 +10,11 @@
 
 use crate::Lake;
 use crate::canvass::{Canvass, answer_time};
-use crate::kept_id::KeptId;
+use crate::kept_id::{Keeper, KeptId};
 use crate::manifest::Head;
 use crate::newest::HEARING_TIME;
 use crate::node::Call;
+use futures::future::OptionFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
@@ -41,7 +42,7 @@ impl Testimony {
 #[derive(Default)]
 pub(crate) struct Witness {
     pub testimony: Testimony,
-    file: Option<KeptId>,
+    file: Option<Keeper>,
     /// The last of this node's commits that another has acknowledged.
     shared: SnapshotId,
     /// Since when none has acknowledged any.
@@ -52,6 +53,7 @@ impl Witness {
     pub fn open(folder: Option<&Path>) -> Self {
         let file = folder.and_then(KeptId::open);
         let highest = file.as_ref().and_then(KeptId::read).unwrap_or_default();
+        let file = file.map(Keeper::start);
         Self { testimony: Testimony { highest, announced: None }, file, ..Self::default() }
     }
 
@@ -59,8 +61,13 @@ impl Witness {
     pub fn keep(&mut self, id: SnapshotId) {
         if id > self.testimony.highest {
             self.testimony.highest = id;
-            self.file.iter().for_each(|file| file.write(id));
+            self.file.iter().for_each(|file| file.keep(id));
         }
+    }
+
+    /// Whoever tells of an id waits for this first, without the lock.
+    pub fn written(&self) -> OptionFuture<impl Future<Output = ()> + use<>> {
+        self.file.as_ref().map(Keeper::written).into()
     }
 
     /// Notes a commit of this node's, or one that was announced to it.
@@ -104,7 +111,7 @@ impl Lake {
             return;
         }
         let Some(id) = Since::new(head.version, head.snapshot) else { return };
-        canvass.witness().keep(*id);
+        canvass.keep(*id).await;
         let (call, patience) = (Call::Volunteer(id), answer_time(&self.net, committer));
         if let Ok(true) = self.net.call(committer, Service::Lake, &call, patience).await {
             canvass.witness().note_announced(*id);

@@ -64,10 +64,14 @@ pub(crate) fn http_status(error: &Error) -> Option<u16> {
     message.split_once("status code: ")?.1.get(..3)?.parse().ok()
 }
 
-/// Whether the store asks for fewer requests.
+/// Whether the store asks for fewer requests. A reply to `HEAD` has no body, and so no code. A 503 with another
+/// code is no such request: MinIO gives one for a damaged object, whose reader must soon turn to a spare.
 pub(crate) fn is_throttling(error: &Error) -> bool {
+    let (status, message) = (http_status(error), error.to_string());
     matches!(error, Error::Generic { .. })
-        && (http_status(error) == Some(429) || error.to_string().contains("<Code>SlowDown<"))
+        && (status == Some(429)
+            || message.contains("<Code>SlowDown<")
+            || status == Some(503) && message.contains("Error performing HEAD "))
 }
 
 /// Whether a put was refused for want of room: on the store's disks, or in a quota of MinIO or Ceph.
@@ -88,4 +92,13 @@ pub(crate) async fn within<T>(
     request: impl Future<Output = Result<T, Error>>,
 ) -> Result<T, Error> {
     tokio::time::timeout(limit, request).await.map_err(|_| late(limit))?
+}
+
+#[test]
+fn a_503_is_throttling_if_its_code_says_so_or_it_can_have_none() {
+    let reply =
+        |verb, body| failed(format!("Error performing {verb} url: status code: 503: {body}"));
+    assert!(is_throttling(&reply("HEAD", "")));
+    assert!(is_throttling(&reply("GET", "<Code>SlowDown</Code>")));
+    assert!(!is_throttling(&reply("GET", "<Code>SlowDownRead</Code>")));
 }

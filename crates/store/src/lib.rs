@@ -26,3 +26,6 @@ pub use service::serve;
 pub use stragglers::MayRace;
 pub use throttle::first_in_line;
 pub use tries::Limit;
+
+/// As the version in a get, it has the embedded store give bytes that fail its own checksums, for the reader to mend.
+pub const UNCHECKED: &str = "unchecked";

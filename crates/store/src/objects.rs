@@ -1,7 +1,8 @@
 //! The embedded store's objects: one file each, replaced atomically and durable before it shows.
 //!
 //! A file is a magic, a format version and the object's tag, then its bytes, then a checksum for
-//! each block of them. No byte is given out unless its block is sound. Everything blocks.
+//! each block of them. No byte is given out unless its block is sound, or the reader
+//! asks for [unchecked](Object::unchecked) ones. Everything blocks.
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -41,6 +42,11 @@ pub struct Object {
 }
 
 impl Object {
+    /// Its reads give the bytes as they are on the disk.
+    pub fn unchecked(self) -> Self {
+        Self { seed: None, ..self }
+    }
+
     /// `None` if it is damaged there. An empty range still checks the header and the size.
     pub fn read(&self, range: Range<u64>) -> io::Result<Option<Bytes>> {
         let Some(seed) = &self.seed else { return self.stored(range).map(Some) };

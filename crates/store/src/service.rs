@@ -1,5 +1,6 @@
 //! The part of S3 that the lake uses, over [`ObjectFiles`]: one bucket, and no multipart uploads.
 
+use crate::UNCHECKED;
 use crate::distance::{self, Access};
 use crate::keys::Keys;
 use crate::objects::{ObjectFiles, Precondition, Unmet};
@@ -98,13 +99,15 @@ impl Bucket {
     async fn read(
         &self,
         bucket: &str,
-        key: String,
+        (key, version): (String, Option<String>),
         wanted: impl FnOnce(u64) -> S3Result<ops::Range<u64>> + Send + 'static,
         if_match: Option<ETagCondition>,
         if_none_match: Option<ETagCondition>,
     ) -> S3Result<(crate::objects::Object, ops::Range<u64>, Bytes)> {
         let read = move |objects: &ObjectFiles| {
             let Some(object) = objects.get(&key)? else { return Ok(Err(s3_error!(NoSuchKey))) };
+            let object =
+                if version.as_deref() == Some(UNCHECKED) { object.unchecked() } else { object };
             // A range may be wrong only because the file has been cut short.
             let range = wanted(object.size);
             Ok(match object.read(range.as_ref().cloned().unwrap_or_default())? {
@@ -195,10 +198,11 @@ impl S3 for Bucket {
         &self,
         request: S3Request<GetObjectInput>,
     ) -> S3Result<S3Response<GetObjectOutput>> {
-        let GetObjectInput { bucket, key, range, if_match, if_none_match, .. } = request.input;
+        let GetObjectInput { bucket, key, version_id, range, if_match, if_none_match, .. } =
+            request.input;
         let wanted = move |size| range.map_or(Ok(0..size), |range| Ok(range.check(size)?));
         let (object, ops::Range { start, end }, bytes) =
-            self.read(&bucket, key, wanted, if_match, if_none_match).await?;
+            self.read(&bucket, (key, version_id), wanted, if_match, if_none_match).await?;
         Ok(S3Response::new(GetObjectOutput {
             body: Some(s3s::Body::from(bytes).into()),
             content_length: Some((end - start) as i64),
@@ -214,7 +218,8 @@ impl S3 for Bucket {
         request: S3Request<HeadObjectInput>,
     ) -> S3Result<S3Response<HeadObjectOutput>> {
         let HeadObjectInput { bucket, key, if_match, if_none_match, .. } = request.input;
-        let (object, ..) = self.read(&bucket, key, |_| Ok(0..0), if_match, if_none_match).await?;
+        let (object, ..) =
+            self.read(&bucket, (key, None), |_| Ok(0..0), if_match, if_none_match).await?;
         Ok(S3Response::new(HeadObjectOutput {
             content_length: Some(object.size as i64),
             e_tag: Some(ETag::Strong(object.tag)),

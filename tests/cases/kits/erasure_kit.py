@@ -87,6 +87,8 @@ def traces(
         for file in c.folder.joinpath(node["dir"]).rglob("*"):
             with suppress(OSError):
                 data = file.read_bytes()
+                if file.name.startswith("spares%2F"):  # An early spare has every bit inverted.
+                    data = data.translate(bytes(range(255, -1, -1)))
                 pieces = [data, *(parquet_values(data) if decode else [])]
                 if hits := {
                     it.decode() for piece in pieces for it in re.findall(pattern.encode(), piece)

@@ -11,8 +11,15 @@ pub fn places<'a>(bytes: &'a [u8], value: &'a [u8]) -> impl Iterator<Item = usiz
     memchr::memmem::find_iter(bytes, value)
 }
 
-/// A bundle is several files in a row, and a store may wrap it.
+/// An early spare is its file with every bit inverted.
 pub fn has(bytes: &Bytes, value: &[u8]) -> bool {
+    let inverted = |bytes: &[u8]| Bytes::from_iter(bytes.iter().map(|byte| !byte));
+    let may_be_spare = places(bytes, &inverted(MAGIC)).next().is_some();
+    has_as_it_is(bytes, value) || may_be_spare && has_as_it_is(&inverted(bytes), value)
+}
+
+/// A bundle is several files in a row, and a store may wrap it.
+fn has_as_it_is(bytes: &Bytes, value: &[u8]) -> bool {
     let marks = Vec::from_iter(places(bytes, MAGIC));
     let mut files = marks.windows(2).map(|ends| bytes.slice(ends[0]..ends[1] + MAGIC.len()));
     places(bytes, value).next().is_some() || files.any(|it| is_in_file(it, value).unwrap_or(false))

@@ -355,8 +355,9 @@ impl Revision {
     /// With their spares. The sweep finds any that this misses.
     fn discard_shared(&mut self, ids: Vec<ObjectId>) {
         let spares = ids.iter().filter(|id| id.may_have_spare(self.now)).map(|id| id.spare());
+        // The spares go first, since a file that is gone while its spare is there counts as lost.
         let spares = Vec::from_iter(spares);
-        self.discard(ids.into_iter().chain(spares), Kind::Parquet, self.grace);
+        self.discard(spares.into_iter().chain(ids), Kind::Parquet, self.grace);
     }
 
     /// The manifest that this one starts as a copy of.

@@ -197,7 +197,8 @@ impl Lake {
 
     async fn list_own(&self) -> Outcome<Vec<Suspect>> {
         let listed = self.objects.list(SHARDS_FOLDER).await?.into_iter();
-        Ok(listed.filter_map(|path| Some((own_file(&path)?, path))).collect())
+        let spares = self.list_early_spares().await?.into_iter().map(|(of, id)| (id, of.path(id)));
+        Ok(listed.filter_map(|path| Some((own_file(&path)?, path))).chain(spares).collect())
     }
 
     /// Those that may have rows from before a snapshot.
@@ -238,7 +239,9 @@ impl Lake {
         let is_old_bundle = |id: &ObjectId, path: &Path| {
             id.born <= batch.began && path.prefix_matches(&BUNDLE_FOLDER.into())
         };
-        suspects.retain(|(id, path)| !used.contains(id) || is_old_bundle(id, path));
+        let old = suspects.iter().filter(|(id, path)| is_old_bundle(id, path));
+        let old_bundles = FxHashSet::from_iter(old.map(|(id, _)| *id));
+        suspects.retain(|(id, _)| !used.contains(id) || old_bundles.contains(id));
         Ok(suspects.iter().all(|(id, _)| id.born < head.fence && !used.contains(id)))
     }
 }

@@ -5,6 +5,7 @@
 //! gets a run only from a job that has taken every layer that holds it. If damage keeps one from being taken,
 //! even a large lane goes into the new layer, in pieces.
 
+use super::early_spares::{Early, inverted};
 use super::run_writer::span_of;
 use crate::Lake;
 use crate::files::{Columns, Effort, FileWriter, raw_bytes};
@@ -164,6 +165,10 @@ impl Lake {
         let (file, bytes) = writer.finish();
         let bytes = crate::parity::with_parity(bytes, self.objects.latest().version);
         self.put_file(shard, file.id, bytes.clone()).await?;
+        if self.objects.latest().has_early_spares() {
+            // It fails with its job, which then leaves no file in a store that is full.
+            self.put_for_job(Early::Shared.path(file.id), inverted(&bytes)).await?;
+        }
         self.objects.cache.originals.keep(&file, &bytes);
         // However many they are, as they say which lanes must stay.
         Ok(Mixed { lanes: Vec::from_iter(lanes), ..Mixed::new(file, span, [].into(), raw_bytes) })

@@ -7,6 +7,7 @@ mod archive;
 mod columns;
 mod doomed;
 mod earlier;
+pub(crate) mod early_spares;
 mod edit;
 mod ended;
 mod erasing;
@@ -45,7 +46,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 use std::time::Duration;
 use tidewater_model::{Code, Result, ShardId, SnapshotId, Timestamp};
 use tidewater_net::Service;
@@ -82,6 +83,8 @@ pub(crate) struct Compactor {
     clearing: tokio::sync::Mutex<erasing::Clearing>,
     copies: std::sync::OnceLock<erasing::Copies>,
     returned: Mutex<returned::Returned>,
+    /// As of the last listing.
+    has_no_early_spares: AtomicBool,
 }
 
 /// Keeps one node's jobs in a shard from doing the same work twice.
@@ -121,6 +124,7 @@ impl Default for Compactor {
             clearing,
             copies,
             returned,
+            has_no_early_spares: AtomicBool::new(false),
         }
     }
 }
@@ -142,6 +146,7 @@ enum Chore {
     Horizon,
     Erasures,
     SweepShared,
+    EarlySpares,
     RecheckDamage,
     Scrub,
 }
@@ -166,7 +171,7 @@ impl Chore {
             }
             Self::Erasures => (erase_time / 1000).min(60 * LOOK_TIME),
             Self::Purge(_) => (erase_time / 1000).min(3 * LOOK_TIME),
-            Self::Spare(_) => 10 * LOOK_TIME,
+            Self::Spare(_) | Self::EarlySpares => 10 * LOOK_TIME,
             Self::Delete(_) | Self::RecheckDamage => 3 * LOOK_TIME,
             _ => LOOK_TIME,
         }
@@ -204,7 +209,7 @@ pub(crate) async fn run(lake: Lake) {
         };
         let me = lake.net.me();
         let mine = head.shard_ids().zip(&head.shards).filter(|(_, shard)| shard.ingester == me);
-        let shared = [Chore::Horizon, Chore::Erasures, Chore::SweepShared]
+        let shared = [Chore::Horizon, Chore::Erasures, Chore::SweepShared, Chore::EarlySpares]
             .into_iter()
             .filter(|_| head.committer == me);
         let mine = mine.flat_map(|(id, _)| Chore::of_shard(id));
@@ -269,7 +274,9 @@ impl Lake {
             Chore::SweepShared => {
                 self.sweep_shared().await?;
                 self.delete_returned_by_name().await?;
+                self.sweep_early_spares(Timestamp(0)).await?;
             }
+            Chore::EarlySpares => self.tend_early_spares().await?,
             Chore::Delete(shard) => self.delete_due(shard).await?,
             Chore::RecheckDamage => self.recheck_damage().await,
             Chore::Scrub => while self.scrub_next().await? {},

@@ -2,8 +2,8 @@
 //!
 //! A suspect is a file that `head` doesn't use, and that was born before this node saw the last batch
 //! end. Its keys are read, and it is deleted at once if it has a cleared database's rows. No reader or
-//! backup can need such a file, since the purge had deleted it before. Bundles and Iceberg's copies go
-//! by their names, as they do in a purge.
+//! backup can need such a file, since the purge had deleted it before. Bundles, early spares and Iceberg's
+//! copies go by their names, as they do in a purge.
 
 use super::doomed::{Doomed, Find};
 use super::erasing::own_file;
@@ -62,6 +62,9 @@ impl Lake {
         let mut returned = self.objects.list(BUNDLE_FOLDER).await?;
         returned.retain(|path| own_file(path).is_some_and(is_old));
         returned.extend(self.list_copies(erasures.cleared_to).await?);
+        check_none_is_kept(
+            self.sweep_early_spares(self.with_returned(&head, |it| it.seen_at)).await?,
+        )?;
         self.delete_at_once(returned).await
     }
 
@@ -140,9 +143,13 @@ impl Lake {
         }
         let Some(first) = returned.first() else { return Ok(false) };
         tracing::warn!(objects = returned.len(), %first, "deleting erased databases' files that have come back");
-        match self.objects.delete(returned).await?.iter().next() {
-            Some(kept) => Err(Code::Unavailable.error(format!("the store keeps {kept}")).into()),
-            None => Ok(true),
-        }
+        check_none_is_kept(self.objects.delete(returned).await?).map(|()| true)
+    }
+}
+
+fn check_none_is_kept(kept: FxHashSet<Path>) -> Outcome<()> {
+    match kept.iter().next() {
+        Some(kept) => Err(Code::Unavailable.error(format!("the store keeps {kept}")).into()),
+        None => Ok(()),
     }
 }

@@ -19,7 +19,7 @@ use tidewater_model::{Code, ShardId, Timestamp};
 const PASSES: u32 = 2048;
 const PASS_BYTES: u64 = 16 << 30;
 const READS_AT_ONCE: usize = 8;
-/// As many as a node lists as damaged.
+/// They are kept in `head`.
 const MOST_SUSPECTS: usize = 32;
 
 /// A stretch of time that lies within one shard's slot.

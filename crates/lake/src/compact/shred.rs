@@ -3,6 +3,7 @@
 //! Lanes with few new rows go on together in [layers](super::layers), until they have enough or have
 //! waited long enough. So the number of puts follows the rows, not the number of tables.
 
+use super::early_spares::Early;
 use super::edit::{Edit, Shredded};
 use super::layers::{sources_after, worth_keeping};
 use super::run_writer::{RunWriter, time_for};
@@ -83,8 +84,14 @@ impl Lake {
         let job = self.clone().shred_files(head, shard, (manifest, kept), fresh, forced);
         let edit = self.on_one_of(room, job).await?;
         let taken = [&edit.replaced_fresh[..], &edit.shared[left..]].concat();
+        // Other shards may still need a bundle's.
+        let own = edit.replaced_fresh.iter().filter(|id| id.offset.is_none() && id.heirs() == 1);
+        let shared = edit.shared[left..].iter().filter(|id| id.heirs() == 1);
+        let spares = own.map(|id| Early::Fresh.path(*id));
+        let spares = spares.chain(shared.map(|id| Early::Shared.path(*id))).collect();
         if self.commit_edit(shard, Edit::Shred(edit)).await? {
             self.objects.cache.originals.forget(taken);
+            self.delete_early_spares(spares).await;
         }
         Ok(true)
     }

@@ -1,9 +1,10 @@
 //! Stores a spare copy of each shared file that has lasted a minute, as an object of its own.
 //!
 //! Such a file may stay for weeks, with the rows of many apps and the positions that its shard can't start without. Most are
-//! replaced within the minute, and until then their writer has the [original](crate::originals). A reader turns to the spare if
+//! replaced within the minute, and until then they have an [early spare](super::early_spares). A reader turns to the spare if
 //! the file is lost, or damaged beyond its parity. No manifest names a spare: it is in use for as long as its file is.
 
+use super::early_spares::Early;
 use crate::Lake;
 use crate::files::OpenFile;
 use crate::manifest::{File, Kind, ObjectId};
@@ -54,6 +55,7 @@ impl Lake {
                 },
                 found => found?,
             }
+            self.delete_early_spares(vec![Early::Shared.path(file.id)]).await;
             spared.insert((file.id, head.recovered_at()));
         }
         Ok(())
@@ -64,6 +66,7 @@ impl Lake {
         if let Some(bytes) = open.whole_file() {
             return Ok(bytes.clone());
         }
-        Ok(self.objects.pieces(open.path(), open.pieces(file)).await?.concat().into())
+        let pieces = self.objects.mended_pieces(open.path(), 0..file.bytes, open.pieces(file));
+        Ok(pieces.await?.concat().into())
     }
 }

@@ -36,7 +36,10 @@ impl Lake {
 
     /// For a job that runs in [`Self::leaving_nothing_on_failure`].
     pub(super) async fn put_file(&self, shard: ShardId, id: ObjectId, bytes: Bytes) -> Outcome<()> {
-        let path = id.path(Some(shard), Kind::Parquet);
+        self.put_for_job(id.path(Some(shard), Kind::Parquet), bytes).await
+    }
+
+    pub(super) async fn put_for_job(&self, path: Path, bytes: Bytes) -> Outcome<()> {
         let (objects, key) = (self.objects.clone(), path.clone());
         let put = async move { objects.put(&key, bytes).await }.boxed().shared();
         BEGUN.with(|begun| begun.borrow_mut().push((path, put.clone())));

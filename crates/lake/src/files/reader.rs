@@ -90,13 +90,8 @@ impl OpenFile {
     ) -> Outcome<Self> {
         let (path, key) = (file.id.path(Some(shard), Kind::Parquet), CacheKey::Footer(file.id));
         let load = async {
-            let piece = tail_of(file);
-            let is_small = piece.range.start == start_of(file.id);
-            let tail = objects.mended_pieces(&path, range_of(file), vec![piece]).await?.remove(0);
-            let footer = containing(|| Footer::parse(&tail, is_small, file));
-            let footer =
-                footer.ok_or_else(|| Fault::unreadable(&path, "its metadata is damaged"))?;
-            let footer = footer.map_err(|e| Fault::unreadable(&path, e))?;
+            let tail = objects.mended_pieces(&path, range_of(file), vec![tail_of(file)]).await?;
+            let footer = Self::footer_in(&tail[0], file, &path)?;
             let bytes = footer.memory_bytes();
             Ok((footer, bytes))
         };
@@ -106,6 +101,13 @@ impl OpenFile {
             None => Arc::new(load.await?.0),
         };
         Ok(Self { id: file.id, path: path.clone(), footer, fills_cache })
+    }
+
+    fn footer_in(tail: &Bytes, file: &File, path: &Path) -> Outcome<Footer> {
+        let is_small = tail_of(file).range.start == start_of(file.id);
+        let footer = containing(|| Footer::parse(tail, is_small, file));
+        let footer = footer.ok_or_else(|| Fault::unreadable(path, "its metadata is damaged"))?;
+        footer.map_err(|e| Fault::unreadable(path, e))
     }
 
     /// It leaves the cache alone, and reads the [original](crate::originals) if this node has that.
@@ -165,14 +167,14 @@ impl OpenFile {
         Some(Self { id: file.id, path, footer, fills_cache: true })
     }
 
-    /// Reads and checks all of a file as the store has it now, whatever is cached.
+    /// Reads and checks all of a file as the store has it now, whatever its parity, a spare or the cache has.
     pub async fn check(objects: &Objects, shard: ShardId, file: &File) -> Outcome<()> {
-        let is_cached = objects.cache.peek::<Footer>(&CacheKey::Footer(file.id)).is_some();
-        let open = Self::open(objects, shard, file, false).await?;
-        // It may have been opened only by way of its parity.
-        let is_cached = is_cached || objects.damage.has(open.path());
+        let path = file.id.path(Some(shard), Kind::Parquet);
+        let tail = objects.pieces(&path, vec![tail_of(file)]).await?;
+        let footer = Self::footer_in(&tail[0], file, &path)?.into();
+        let open = Self { id: file.id, path, footer, fills_cache: false };
         let unread = match open.whole_file() {
-            Some(_) => Vec::from_iter(is_cached.then(|| tail_of(file))),
+            Some(_) => Vec::new(),
             None => open.pieces(file),
         };
         for pieces in super::served::in_steps(&unread) {

@@ -18,7 +18,7 @@ use tidewater_lake::manifest::Kind;
 use tidewater_lake::{Cut, Depth, Focus, Options, Rows, Scan};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::record::Event;
-use tidewater_model::updates::Spoken;
+use tidewater_model::updates::{ClusterVersion, Spoken};
 use tidewater_model::{Code, ColumnId, DbId, Moment, ShardId, SnapshotId, ValueRef};
 
 fn secret(db: DbId) -> String {
@@ -115,11 +115,20 @@ async fn check_all(node: &mut Node, world: &World, snapshots: &[SnapshotId]) {
 }
 
 pub async fn random_history(seed: u64) {
+    random_history_of(None, seed).await;
+}
+
+/// With no `version`, the lake is never finalized.
+async fn random_history_of(version: Option<ClusterVersion>, seed: u64) {
     let (mut node, mut world) = start(seed, |options| {
         options.config.erase_seconds = [600, 86_400][seed as usize % 2].try_into().unwrap();
         options.long_job_rows = [100, u64::MAX][seed as usize / 2 % 2];
     })
     .await;
+    if let Some(version) = version {
+        node.ship(&Default::default()).await.unwrap();
+        node.lake.finalize(version).await.unwrap();
+    }
     world.has_large_upgrades = !seed.is_multiple_of(3);
     (0..6).for_each(|_| _ = world.create());
     write_to_all(&mut world, 10);
@@ -169,6 +178,11 @@ fn random_erasures_leave_no_trace_and_change_no_other_answer() {
         println!("seed {seed}");
         run(random_history(seed));
     }
+}
+
+#[test]
+fn random_erasures_leave_no_trace_in_a_spare() {
+    run(random_history_of(Some(Spoken::BUILT.newest), 4));
 }
 
 /// A lake of one shard with bases and runs, a database with rows in all, and the newest snapshot.
@@ -456,6 +470,9 @@ async fn erase_beside_damage(first_is_erased: When) {
     let snapshot = world.settle(&node).await.snapshot;
     assert!(!traces(&node, &[db]).await.is_empty());
     toggle_damage(&node, &path).await;
+    for early in crate::spares::early_spares(&node).await {
+        node.store.objects.delete(&early).await.unwrap();
+    }
     if first_is_erased == When::BeforeTheDamage {
         let spare = tidewater_lake::manifest::ObjectId { nonce: !file.nonce, ..file };
         toggle_damage(&node, &spare.path(Some(ShardId::WHOLE), Kind::Parquet)).await;

@@ -27,6 +27,7 @@ mod crashes;
 mod engine;
 mod erasure;
 mod homes;
+mod lake;
 mod limits;
 mod load;
 mod members;
