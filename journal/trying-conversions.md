@@ -24,8 +24,7 @@ that is `NOT NULL`. Foreign keys are off. Each sample takes an upgrade, so a wid
 
 ## What it misses
 
-- A formula that differs from the migration's, such as `* 10` for `* 100`.
-- A condition that no sample meets, and a table for which no row can be made up. Publishing says nothing of either.
+- A condition that no sample meets. Formulas, and tables with no sample, were [added later](bugs/publishing-accepts-a-wrong-formula.md).
 - Writes back from a copy that is spread over several tables. For those it only checks that triggers exist.
 
 ## Wrong guesses

@@ -13,7 +13,7 @@
   Children that an insert's trigger makes were doubled where no update's trigger could take over, so those are still deleted first. A `BEFORE` trigger can convert too.
   The tester also had a `RAISE(IGNORE)` in an update's trigger skip the insert's, and a trigger that seeds a row reset it.
 - **Cost:** Such a `REPLACE` seeks its row once more. Every insert of that client into such a table is compiled as for a table with a trigger.
-- **Still open:** If a `REPLACE` gives a row another id, a copy that lacks the unique key keeps the old row too, as in SQLite. With `recursive_triggers` on, every trigger sees a delete and an insert.
+- **Left to [a later fix](older-clients-replace-is-judged-trigger-by-trigger.md):** If a `REPLACE` gives a row another id, a copy that lacks the unique key keeps the old row too, as in SQLite. With `recursive_triggers` on, every trigger sees a delete and an insert.
   In a table with no `INTEGER PRIMARY KEY`, triggers that go by the rowid also see an insert, which leaves a stale entry in a newer search index.
 - **Tests:** `versions/saves.rs` and `versions/laws`, `loss_replace_by_a_unique_key_never_reaches_a_converted_column`, and the three cases `loss_older_clients_replace_*`.
 

@@ -178,8 +178,9 @@ def releases(t: Truth) -> None:
             rule = "a release that would harm a live version is refused"
             t.check("V8", rule, not is_ok(line), line)
         if asked := named_in(line, "--abandon-writes"):
-            rule = "a release is asked to abandon only what it moves and has yet to abandon"
-            t.check("E2 V8", rule, asked <= {name for it in left for name in it}, line)
+            rule = "a release is asked to abandon only what it moves or adds and has yet to abandon"
+            added = set(line.get("additions", [])) - set(line["body"].get("abandon_writes", []))
+            t.check("E2 V8", rule, asked <= added | {name for it in left for name in it}, line)
 
 
 def restores(t: Truth) -> None:

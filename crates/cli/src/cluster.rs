@@ -89,9 +89,14 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
 
 fn finalize(remote: &Remote) -> Result<()> {
     let reply = remote.post("/v1/cluster/finalize", json!({}))?;
-    remote.show(&reply, |reply| match (&reply["previous_version"], &reply["version"]) {
-        (previous, now) if previous == now => format!("The cluster is already at version {now}."),
-        (previous, now) => format!("The cluster has gone from version {previous} to {now}."),
+    remote.show(&reply, |reply| {
+        let said = match (&reply["previous_version"], &reply["version"]) {
+            (previous, now) if previous == now => {
+                format!("The cluster is already at version {now}.")
+            }
+            (previous, now) => format!("The cluster has gone from version {previous} to {now}."),
+        };
+        crate::rollout::suspects(reply).fold(said, |said, line| said + "\n" + &line)
     })
 }
 

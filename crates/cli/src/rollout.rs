@@ -23,7 +23,7 @@ pub struct Rollout {
     /// The version to withdraw, once all later ones have been withdrawn
     #[arg(long, value_name = "VERSION", conflicts_with_all = ["to", "pause"])]
     release: Option<u32>,
-    /// Withdraw a release that moved data into this table, or TABLE.COLUMN, although that drops what
+    /// Withdraw a release that added this table, or TABLE.COLUMN, although that drops what
     /// clients have written there. Repeat it for each name
     #[arg(long, value_name = "NAME", conflicts_with_all = ["to", "pause"])]
     abandon_writes: Vec<String>,
@@ -94,6 +94,14 @@ pub fn course(app: &str, rollout: &Value) -> String {
         None => String::new(),
     };
     format!("Version {version} of {app} {state}{pause}")
+}
+
+/// A line for each stored release that publishing would now refuse.
+pub fn suspects(reply: &Value) -> impl Iterator<Item = String> {
+    list(&reply["suspect_releases"]).iter().map(|it| {
+        let [version, app, cause] = ["version", "app", "cause"].map(|key| field(it, key));
+        format!("Version {version} of {app} may lose writes, and publishing would now refuse it: {cause}.")
+    })
 }
 
 /// How far a release has got.

@@ -267,6 +267,7 @@ fn rollout(reply: &Value) -> String {
         ];
         parts.push(table::records(&columns, &reply["failed_upgrades"]));
     }
+    parts.extend(crate::rollout::suspects(reply));
     for total in list(&reply["suspect_totals"]) {
         let [version, dropped, parent, table] =
             ["version", "dropped", "parent", "table"].map(|it| field(total, it));

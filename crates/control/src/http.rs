@@ -135,7 +135,12 @@ struct Finalize {}
 
 async fn finalize(State(control): State<Control>, Body(Finalize {}): Body<Finalize>) -> Reply {
     let (previous, version) = control.finalize().await?;
-    Ok(Json(json!({"version": version, "previous_version": previous})))
+    let mut reply = json!({"version": version, "previous_version": previous});
+    let suspects = control.suspect_releases().await;
+    if !suspects.is_empty() {
+        reply["suspect_releases"] = json!(suspects);
+    }
+    Ok(Json(reply))
 }
 
 async fn status(State(control): State<Control>) -> Json<Value> {

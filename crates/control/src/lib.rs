@@ -57,6 +57,7 @@ mod survey;
 mod targets;
 mod vouching;
 mod write_off;
+mod written_additions;
 
 pub use create::Wanted;
 pub use databases::Described;

@@ -12,7 +12,7 @@ use tidewater_model::home::{AppStatus, GroupCall, GroupReply, GroupRoute};
 use tidewater_model::rollout::Halt;
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Code, DbId, Epoch, Result, Timestamp, Version};
-use tidewater_schema::{FOR_OLDER_VERSIONS, SuspectTotal};
+use tidewater_schema::{FOR_OLDER_VERSIONS, SuspectRelease, SuspectTotal};
 use tidewater_threads::workers::{self, Priority};
 
 /// How long a retirement waits for a group that doesn't say whether it has a database that is stuck.
@@ -32,6 +32,8 @@ pub struct Overview {
     failed_upgrades: Vec<FailedUpgrade>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     suspect_totals: Vec<SuspectTotal>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    suspect_releases: Vec<SuspectRelease>,
     /// Their databases aren't counted.
     groups_not_answering: Vec<String>,
     groups_behind: Vec<String>,
@@ -117,6 +119,23 @@ impl Control {
         Ok(serde_json::json!({"apps": apps.await?}))
     }
 
+    /// Those of every app that there is time for.
+    pub(crate) async fn suspect_releases(&self) -> Vec<SuspectRelease> {
+        let mut found = Vec::new();
+        let look = async {
+            let names = Sql::new("SELECT name FROM apps ORDER BY name");
+            for name in self.catalog().read(names, |row| row.get::<String>()).await? {
+                let app = self.versions(&name).await?;
+                found.extend(workers::run(Priority::Client, move || app.suspect_releases()).await);
+            }
+            Result::Ok(())
+        };
+        if !matches!(tokio::time::timeout(PATIENCE, look).await, Ok(Result::<()>::Ok(()))) {
+            tracing::warn!("not every app's releases were tried: see `tidewater schema status`");
+        }
+        found
+    }
+
     pub(crate) async fn reports(&self, app: AppId) -> Result<Reports> {
         let layout = self.layout().await?;
         let mut survey = self.survey(Vec::new(), layout.homes().map(|r| r.group).collect()).await;
@@ -179,7 +198,8 @@ impl Control {
             counts.iter().filter(|it| !is_held && *it.0 < app.newest()).map(waiting).sum()
         });
         let (awaiting_a_request, app) = (awaiting_a_request.await, versions.clone());
-        let suspect_totals = workers::run(Priority::Client, move || app.suspect_totals()).await?;
+        let suspects = move || (app.suspect_totals(), app.suspect_releases());
+        let (suspect_totals, suspect_releases) = workers::run(Priority::Client, suspects).await;
         let versions = versions.stored_from(Version(1)).map(|version| VersionUse {
             version: version.version,
             published_at: version.published_at.to_string(),
@@ -204,7 +224,8 @@ impl Control {
             versions: versions.collect(),
             awaiting_a_request,
             failed_upgrades: failed_upgrades(&reports).collect(),
-            suspect_totals: suspect_totals.into_iter().collect(),
+            suspect_totals: suspect_totals?.into_iter().collect(),
+            suspect_releases,
             groups_not_answering: groups_where(&reports, Option::is_none),
             groups_behind: groups_where(&reports, |status| {
                 status.as_ref().is_some_and(|status| status.revision() < newest.revision())

@@ -74,7 +74,7 @@ pub(crate) struct Steering {
     withdraw: bool,
     /// The release to withdraw. A request that is repeated must not take back a second one.
     version: Option<Version>,
-    /// The copies whose writes a withdrawal may drop.
+    /// The tables and columns whose writes a withdrawal may drop.
     #[serde(default)]
     abandon_writes: Vec<String>,
 }
@@ -227,8 +227,10 @@ impl Control {
             held.is_some() || is_paused && app.versions.retires(app.versions.last_release());
         self.check_unpublished(&last.app_name, last.version.next()).await?;
         let (earlier, time) = (app.versions.clone(), self.time_to_publish(app).await?);
-        let withdraw = move || Engine::new().withdraw(&earlier, time, &abandon_writes);
+        let (abandoned, in_force) = (abandon_writes.clone(), self.cluster_version().await?);
+        let withdraw = move || Engine::new().withdraw(&earlier, time, &abandoned, in_force);
         let mut made = workers::run(Priority::Client, withdraw).await?;
+        self.check_drops_no_writes(&made, release, &abandon_writes).await?;
         let pause = Rollout { changed_at: time, halt: Some(Halt::Paused), ..Rollout::default() };
         made.set_rollout(stays_paused.then(|| pause.into()));
         self.release(app, made).await

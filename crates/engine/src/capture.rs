@@ -5,11 +5,12 @@
 use crate::earlier_types::EarlierTypes;
 use crate::shape::Shape;
 use crate::sqlite::RowChange;
+use crate::upgrade::additions;
 use std::sync::Arc;
 use tidewater_model::changes::{Change, Changes, Key, Op, Row, UsedKey};
 use tidewater_model::planted::planted;
 use tidewater_model::schema::{Generated, Schema};
-use tidewater_model::{Error, TableId, ValueRef};
+use tidewater_model::{Error, TableId, ValueRef, Version};
 use tidewater_schema::{Captured, Fate, Fates, Lens, LooseKey};
 
 /// Room for most rows, so that a buffer doesn't double its way up from nothing.
@@ -30,6 +31,8 @@ pub struct Capture {
     pub fates: Fates,
     /// Whether the database may still have children that 0.3.1 or earlier left behind.
     pub seeks_orphans: bool,
+    /// The first release whose [additions] it watches for writes.
+    pub watches_from: Option<Version>,
     /// At the start of the transaction.
     start: Mark,
     savepoints: Vec<Mark>,
@@ -68,6 +71,8 @@ pub struct Mark {
     pub breach: Option<Error>,
     /// Rows that FTS5 wrote into in place. Their new bytes were not reported.
     pub overwritten: Vec<(TableId, i64)>,
+    /// The newest release to whose additions it has written, among those that are watched.
+    pub written_release: Option<Version>,
 }
 
 impl Default for Mark {
@@ -80,7 +85,8 @@ impl Default for Mark {
 
 impl Mark {
     fn at_start(shape: Arc<Shape>) -> Self {
-        Self { bytes: 0, fates: 0, shape, reshaped: false, breach: None, overwritten: Vec::new() }
+        let (breach, overwritten, written_release) = Default::default();
+        Self { bytes: 0, fates: 0, shape, reshaped: false, breach, overwritten, written_release }
     }
 }
 
@@ -119,6 +125,11 @@ impl Capture {
             && table.id.belongs_to_app()
         {
             self.now.breach = first_breach(lens, &mut self.earlier_types, table, change);
+        }
+        if let Some((lens, watched)) = lens.zip(self.watches_from) {
+            let found = &mut self.now.written_release;
+            let first = found.map_or(watched, Version::next);
+            *found = additions::written_by(change, table, lens, first).or(*found);
         }
         if change.is_blob_write() {
             self.now.overwritten.push((table.id, change.old_rowid));
@@ -364,7 +375,7 @@ impl Encoder {
 }
 
 /// SQLite stores a whole REAL as an integer, and doesn't always turn it back for the hook.
-fn as_read<'v>(
+pub fn as_read<'v>(
     table: &Captured,
     column: usize,
     value: Option<ValueRef<'v>>,

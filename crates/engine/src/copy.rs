@@ -6,6 +6,7 @@ use crate::meter::Stop;
 use crate::pragmas::Settings;
 use crate::shape::{Own, STORED_PRAGMAS, Shape};
 use crate::sqlite::File;
+use crate::upgrade::additions;
 use crate::{Context, Delta, Engine, PAGE_BYTES, Page};
 use rusqlite::Connection;
 use std::sync::Arc;
@@ -36,6 +37,7 @@ impl Engine {
             let fingerprint = Shape::read(&handle, Own::default())?.fingerprint(&handle)?;
             let mut draft = host.draft.borrow_mut();
             draft.header.fingerprint = fingerprint;
+            additions::forget(&mut draft.header);
             draft.commit();
             Ok(draft.delta()?)
         });
@@ -67,6 +69,7 @@ impl Engine {
             draft.header.has_checked_entries &= !is_inherited;
             draft.header.searches_checked_at = Default::default();
             draft.header.fingerprint = fingerprint;
+            additions::forget(&mut draft.header);
             draft.commit();
             Ok(draft.delta()?)
         });

@@ -9,6 +9,7 @@ use crate::sqlite::File;
 use crate::{PAGE_BYTES, Page};
 use serde::{Deserialize, Serialize};
 use tidewater_formats::earlier::UNCHECKED_FIRST_PAGE as UNCHECKED_FORMAT;
+use tidewater_model::updates::Since;
 use tidewater_model::{Code, Result, Timestamp, Version};
 
 const MAGIC: &[u8] = b"TWDB";
@@ -52,6 +53,9 @@ pub struct Header {
     pub is_search_check_final: bool,
     /// The digest of its [statistics](crate::statistics), if it has any. 0.4.1 may zero this too.
     pub statistics: Option<crate::statistics::Digest>,
+    /// No client has written to the [additions](crate::upgrade::additions) of this release or a later one.
+    /// It is `None` if that is unknown.
+    pub unwritten_from: Option<Since<5, Version>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -105,6 +109,7 @@ impl Header {
             kept_extents,
             kept_roots,
             statistics: None,
+            unwritten_from: None,
             ..self.clone()
         }
     }

@@ -7,6 +7,7 @@ use crate::header::Header;
 use crate::sqlite::File;
 use crate::{Allowance, App, Context, Delta, Engine, MemoryPages};
 use std::time::Duration;
+use tidewater_model::updates::ClusterVersion;
 use tidewater_model::versions::Image;
 use tidewater_model::{Code, Result, Timestamp, Version};
 use tidewater_schema::{Inputs, Migration, Sample, compile, withdraw};
@@ -50,9 +51,10 @@ impl Engine {
         earlier: &App,
         published_at: Timestamp,
         abandon_writes: &[String],
+        in_force: ClusterVersion,
     ) -> Result<App> {
         let release = earlier.last_standing_release();
-        let mut app = withdraw(earlier, published_at, abandon_writes).map_err(|why| {
+        let mut app = withdraw(earlier, published_at, abandon_writes, in_force).map_err(|why| {
             Code::Conflict.error(format!("version {release} can't be withdrawn: {why}"))
         })?;
         if let Some(before) = app.image(app.last_standing(earlier.newest())) {

@@ -56,6 +56,8 @@ pub enum Handling {
     DeferForeignKeys(bool),
     /// Ends the refusal of indexes that have [stale entries](crate::stale_entries).
     TrustIndexes,
+    /// Lets a withdrawal drop what clients wrote to its release's [additions](crate::upgrade::additions).
+    AbandonWrites,
 }
 
 impl Handling {
@@ -74,6 +76,7 @@ pub fn handling(name: &str, value: Option<&str>) -> Result<Handling, String> {
     Ok(match (name.as_str(), switch, on) {
         ("incremental_vacuum", ..) => Handling::Write,
         (crate::stale_entries::TRUST, _, None) => Handling::TrustIndexes,
+        (crate::upgrade::additions::ABANDON, _, None) => Handling::AbandonWrites,
         ("optimize" | "shrink_memory", ..) => Handling::Skip,
         ("defer_foreign_keys", _, Some(on)) => Handling::DeferForeignKeys(on),
         (_, Some(switch), Some(on)) => Handling::Set(switch, on),

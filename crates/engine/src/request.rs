@@ -305,6 +305,8 @@ fn borrow_connection(
     host.capture.borrow_mut().lens.clone_from(&lens);
     host.capture.borrow_mut().seeks_orphans =
         !settings.loading && !host.draft.borrow().header.has_no_orphans;
+    host.capture.borrow_mut().watches_from =
+        crate::upgrade::additions::to_watch(&host.draft.borrow().header, host.cluster_version);
     let fits = |connection: &Connection| !is_unchecked || connection.matches_database();
     let pooled = match host.meter.is_inline() {
         true => shared.pool.take_inline(&key).ok_or(None),

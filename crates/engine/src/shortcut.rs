@@ -12,6 +12,7 @@ use crate::host::Host;
 use crate::meter::Stop;
 use crate::shape::{Own, Shape};
 use crate::unreported::Sequences;
+use crate::upgrade::additions;
 use crate::{App, Commit, Engine, request};
 use parking_lot::Mutex;
 use std::sync::{Arc, OnceLock};
@@ -44,6 +45,8 @@ struct Survey {
     /// The tables that the shape reads.
     part: Part,
     reached: OnceLock<Fingerprint>,
+    /// As [`additions::is_watched`].
+    is_watched: bool,
 }
 
 impl Survey {
@@ -86,6 +89,9 @@ impl Engine {
         if header.is_unchecked || !header.has_logged_defaults || !header.has_checked_entries {
             return None;
         }
+        if additions::is_at_stake(&header, app) {
+            return None;
+        }
         let stops = Route::stops(app, header.version, to);
         if host.meter.is_inline() && (stops.len() > 1 || host.meter.spend(STEPS_HELD_BACK).is_err())
         {
@@ -118,7 +124,8 @@ impl Engine {
             self.transact(host, &part, |connection| Shape::read_unexamined(connection, own))?,
         );
         host.meter.carry_on(0)?;
-        let survey = Arc::new(Survey { shortcut, shape, part, reached: OnceLock::new() });
+        let (reached, is_watched) = (OnceLock::new(), additions::is_watched(app, to));
+        let survey = Arc::new(Survey { shortcut, shape, part, reached, is_watched });
         releases.surveys.put((ends, fingerprint), survey.clone(), survey.bytes());
         Ok(survey)
     }
@@ -141,9 +148,10 @@ impl Engine {
         };
         let lend: &Lender<'_> = &|part, work| self.transact(host, part, work);
         let (before, mut rows) = (sequences()?, WrittenRows::default());
+        let from = host.draft.borrow().header.version;
         for (at, &stop) in stops.iter().enumerate() {
             let survey = if at == 0 { first.clone() } else { self.survey(host, app, stop)? };
-            let Survey { shortcut, shape, part, reached } = &*survey;
+            let Survey { shortcut, shape, part, reached, is_watched } = &*survey;
             shortcut.take(lend, inputs, &mut &*host, &mut rows)?;
             let fingerprint = match reached.get() {
                 Some(known) => *known,
@@ -152,6 +160,9 @@ impl Engine {
             reached.get_or_init(|| fingerprint);
             let header = &mut host.draft.borrow_mut().header;
             (header.fingerprint, header.version) = (fingerprint, stop);
+            if *is_watched {
+                additions::note_upgrade(header, from);
+            }
         }
         let own = Recorder::own_tables(&host);
         let changes = match stops {

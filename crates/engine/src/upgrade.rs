@@ -1,5 +1,7 @@
 //! Makes new databases, and brings old ones to later versions of their app.
 
+pub mod additions;
+
 use crate::capture::Mode;
 use crate::connection::open_handle;
 use crate::crashes::Work;
@@ -361,6 +363,11 @@ impl Engine {
         let (mut own, mut rows) = (before.own.clone(), None);
         if let Some(app) = Some(app.unwrap_or(&no_app)).filter(|_| examines || has_app && to > from)
         {
+            if inputs.is_home
+                && let Some(failure) = additions::refusal(&handle, &header, app, to)?
+            {
+                return Ok(Attempt::Failed(failure));
+            }
             let overflow = host.overflow.get();
             overflow.map_or(Ok(()), |overflow| overflow.prepare_upgrade(&handle))?;
             handle.execute_batch("BEGIN")?;
@@ -426,6 +433,9 @@ impl Engine {
             draft.header.has_logged_defaults |= is_new || inputs.is_home;
             draft.header.has_heirs = header.has_heirs;
             draft.header.has_no_orphans = false;
+            if to > from && app.is_some_and(|app| additions::is_watched(app, to)) {
+                additions::note_upgrade(&mut draft.header, from);
+            }
             draft.header.has_checked_entries |= examines || !before.has_suspect_index;
             if let (Job::Examine { is_stale, .. }, true) = (job, has_checked) {
                 stale_entries::note_check(&mut draft.header, is_stale, host.cluster_version);

@@ -4,6 +4,7 @@
 //! [`publish`] makes a version. [`App`] holds them all and hands out a [`Lens`] for each client.
 //! [`upgrade`] and a lens work on whatever connection they are given, and nothing here does I/O.
 
+mod additions;
 mod app;
 mod aside;
 mod copies;
@@ -44,6 +45,7 @@ mod virtual_table;
 mod withdrawals;
 mod without;
 
+pub use additions::Addition;
 pub use app::App;
 pub use aside::PutAside;
 pub use counter_names::counter_names;
@@ -57,8 +59,8 @@ pub use names::HIDDEN;
 pub use own::own_views_for;
 pub use plan::published_under;
 pub use publish::{
-    Compiled, Migration, Mistake, Sample, check_may_be_staged, compile, publish, same_text,
-    withdraw,
+    Compiled, Migration, Mistake, Sample, SuspectRelease, check_may_be_staged, compile, publish,
+    same_text, withdraw,
 };
 pub use report::{Outlook, outlooks};
 pub use retyping::{generating_clauses, hidden_columns, retyped_columns, retyped_columns_in};

@@ -59,6 +59,9 @@ pub struct Plan {
     /// `None` if no migration up to this one has stated a rule.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sync_rules: Option<Since<4, SyncRules>>,
+    /// In a withdrawal, the names of the [additions](crate::Addition) whose writes were not abandoned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guarded: Option<Since<5, Vec<String>>>,
 }
 
 /// A point in a migration at which a database stops, and the schema at that point.
@@ -175,6 +178,10 @@ impl Plan {
 
     pub fn abandoned_by(version: &AppVersion) -> Result<Vec<(TableId, ColumnId)>> {
         Ok(Self::as_stored(version)?.abandoned.map(Since::into_inner).unwrap_or_default())
+    }
+
+    pub fn guarded_by(version: &AppVersion) -> Result<Option<Vec<String>>> {
+        Ok(Self::as_stored(version)?.guarded.map(Since::into_inner))
     }
 
     fn as_stored(version: &AppVersion) -> Result<Self> {

@@ -48,7 +48,9 @@ static VERSIONS: LazyLock<Vec<Arc<StoredVersion>>> = LazyLock::new(|| {
         );
         app = publish(&app, sql);
         if it != RELEASED {
-            app = Engine::new().withdraw(&app, START, &[]).expect("it drops nothing");
+            app = Engine::new()
+                .withdraw(&app, START, &[], Default::default())
+                .expect("it drops nothing");
         }
     }
     app.stored_from(Version(1)).cloned().collect()

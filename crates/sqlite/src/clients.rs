@@ -67,6 +67,9 @@ pub fn only_on(kinds: &[OnConflict]) -> String {
 /// Whether a statement fires a trigger, as far as [`only_on`], [`CONVERTING_TRIGGER`] and [`PASSING_BACK`] have a say.
 #[unsafe(export_name = "twFires")]
 extern "C" fn fires(parse: Parse, trigger: Trigger, on_error: u8) -> bool {
+    if crate::replacing::is_left_to_replace(parse, trigger) {
+        return false;
+    }
     if parse.db().passes_back() {
         let mark = PASSING_BACK.as_bytes();
         return trigger

@@ -34,7 +34,7 @@ with cluster() as c:
     shop.publish(f"DROP VIEW every; {copy}; ALTER TABLE bills RENAME net TO base; {VIEW}", ["bolt"])
     shop.write("bolt/schema/2", "INSERT INTO bills VALUES (2, 200, 42, 150)")
     compare("during the stage")
-    shop.withdraw()
+    shop.withdraw("bills.rate")
     assert all(shop.upgrades(db) for db in DATABASES)
     compare("after the withdrawal")
     finish(True, "analysts get each home's values")

@@ -26,7 +26,7 @@ with cluster() as c:
     shop.publish_or_pass("UPDATE jobs SET crew = NULL; DROP TABLE crews;" + CREWS, ["acme"])
     shop.write("acme", f"INSERT INTO crews VALUES ({9 if IS_CONTROL else 'NULL'}, 'South')")
     shop.write("acme", "INSERT INTO jobs(crew) SELECT id FROM crews")
-    shop.withdraw()
+    shop.withdraw("crews")
     if not shop.upgrades("acme"):
         finish(True, "the database is listed as failed")
     crew = c.rows("acme", "SELECT name FROM jobs JOIN crews ON crews.id = crew")

@@ -2,11 +2,6 @@
 
 Promise: schema-changes.md: "It fails if it would give the row another key, and so part it from such children" (V4).
 
-Cause: `Table::guard` in crates/schema/src/lens/saves.rs guards only keys whose parent is the client's own table. The
-copy's trigger states `OR REPLACE`, so `start_replacing` in crates/sqlite/src/replacing.rs returns early and the
-cascade runs. A plain trigger of version 1 that says `INSERT OR REPLACE` also deletes newer children, even under the
-same id. If the copy lacks the unique key, its old row stays as a ghost instead.
-
 `--control` keeps the id.
 """
 

@@ -20,7 +20,7 @@ with cluster() as c:
         if "tags" in sql:
             c.rows("acme", "INSERT INTO tags VALUES ('new')")
         staged = now()
-        team.rollout("--withdraw")
+        team.rollout("--withdraw", "--abandon-writes", "jobs.price", "--abandon-writes", "tags")
         for flags in (["--without-release", 3 + 2 * turn], []):
             c.rows("acme", "UPDATE jobs SET title = 'spoilt', price = 0")
             team.run("db", "restore", "acme", staged, *flags)

@@ -3,15 +3,12 @@
 Promise: P7, and schema-changes.md: "An upgrade fails if its migration would store such a value", with this very
 example.
 
-Cause: `LockTest::of` in crates/schema/src/upgrade/lock.rs counts the values before the migration against the NEW
-type, so every sound REAL counts as forbidden already, and the count can't rise.
-
 `--control` rounds the value.
 """
 
 import sys
 
-from harness import Failure, cluster, finish
+from harness import Failure, cluster, finish, until
 
 CONTROL = "--control" in sys.argv
 
@@ -27,9 +24,9 @@ with cluster() as c:
     sql = f"ALTER TABLE items ALTER COLUMN price TO price INTEGER; UPDATE items SET price = {VALUE}"
     c.manage("PUT", "apps/shop/versions/2", {"sql": sql, "retire_before": 2})
     try:
-        rows = c.rows(
-            "acme/schema/2", "SELECT price FROM items WHERE typeof(price) <> 'integer'", patience=3
-        )
+        rows = c.rows("acme/schema/2", "SELECT price FROM items WHERE typeof(price) <> 'integer'")
     except Failure as failure:
-        finish(not CONTROL and "locked" in failure.message, failure.message)
+        failed = until(lambda: c.manage("GET", "apps/shop")["failed_upgrades"], 60)
+        causes = [it["cause"] for it in c.manage("GET", "apps/shop")["failed_upgrades"]]
+        finish(not CONTROL and failed and "locked" in causes[0], f"{failure.message}: {causes}")
     finish(not rows, f"the locked INTEGER column has these other values: {rows}")

@@ -26,7 +26,7 @@ with cluster() as c:
     during = now()
     listener = DIRECT.open(f"{c.url}/db/acme/schema/2/changes", timeout=90)
     for _ in range(2):
-        reply = team.rollout("--withdraw")
+        reply = team.rollout("--withdraw", "--abandon-writes", "notes")
         expect("the withdrawal", (reply["version"], reply["withdraws"]), (3, 2))
 
     ending = next(it for it in islice(listener, 20) if b'"code"' in it)

@@ -3,9 +3,6 @@
 Promise: schema-changes.md: its `REPLACE` "does to newer columns and tables what their `UPDATE` would" (V4). The
 triggers are those of SQLite's manual.
 
-Cause: `needs_rowid` in `judge_one`, crates/schema/src/lens/saves.rs, gives up on such triggers, since a save gives
-the row another rowid. The old entry is never deleted.
-
 `--control` saves with `UPDATE`.
 """
 

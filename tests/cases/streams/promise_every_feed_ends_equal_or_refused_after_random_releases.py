@@ -42,7 +42,7 @@ class Shop:
         rollout = f"apps/{self.app}/rollout"
         if self.can_withdraw and self.random.random() < 0.5:
             self.log.append("withdraw")
-            self.c.manage("POST", rollout, {"withdraw": True})
+            self.c.abandoning("POST", rollout, {"withdraw": True})
             del self.shapes[self.newest]
             self.shapes[self.newest + 1] = self.shapes[self.newest - 1]
             self.newest = self.released = self.newest + 1

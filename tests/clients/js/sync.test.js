@@ -68,7 +68,10 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     const headers = { authorization: `Bearer ${outside.authToken}` };
     assert.match(await (await fetch(`${outside.url}schema/2/info`, { headers })).text(), /NOT_YET/);
 
-    await manage("POST", `/v1/apps/${db.app}/rollout`, { withdraw: true });
+    await manage("POST", `/v1/apps/${db.app}/rollout`, {
+      withdraw: true,
+      abandon_writes: ["jobs.due"],
+    });
     await assert.rejects(staged.sync(), /VERSION_RETIRED/);
     await newest.sync();
     assert.deepEqual(await newest.sql("SELECT * FROM jobs"), [[1, "pump", "5"]]);

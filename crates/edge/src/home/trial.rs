@@ -1,5 +1,5 @@
 //! Tries versions that aren't published on a sample of an app's databases, or a repair on one whose
-//! upgrade has failed, and logs nothing.
+//! upgrade has failed, and logs nothing. Of a withdrawal it only finds out whose writes that would drop.
 
 use super::Home;
 use crate::leader::{Call, Ticket};
@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_engine::{Allowance, App, Context, Engine, Outcome, Upgraded};
 use tidewater_model::changes::Changes;
-use tidewater_model::home::{GroupCall, GroupReply, Trial, Untried};
+use tidewater_model::home::{ChangedValue, GroupCall, GroupReply, Trial, Untried};
 use tidewater_model::sql::SqlRequest;
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Code, DbId, Error, Version};
@@ -23,6 +23,7 @@ const MOST_SAMPLED: usize = 1000;
 const MOST_SHOWN: usize = 3;
 /// No further database is tried after this long, so that the caller gets an answer.
 const TIME: Duration = Duration::from_secs(20);
+const WITHDRAWAL_TIME: Duration = Duration::from_secs(3);
 
 impl Home<'_> {
     pub(super) fn trial(&mut self, call: Call) {
@@ -33,10 +34,19 @@ impl Home<'_> {
             let message = "another version is being published: try again";
             return self.refuse(call.id, Code::Conflict.error(message));
         };
-        let sampled = self.sample(id, (*sample as usize).min(MOST_SAMPLED)).into_iter();
-        let sampled: Vec<_> = sampled.map(|db| (self.subject(db), self.view_later(db))).collect();
-        let trier = self.trier(app);
+        let count = (*sample as usize).min(MOST_SAMPLED);
+        let withdrawn = versions[0].withdrawn_release();
+        let (sampled, time) = match withdrawn {
+            Some(release) => (self.last_written(id, release, count), WITHDRAWAL_TIME),
+            None => (self.sample(id, count), TIME),
+        };
+        let sampled = sampled.into_iter().map(|db| (self.subject(db), self.view_later(db)));
+        let sampled = Vec::from_iter(sampled);
+        let trier = self.trier(app, time);
         let work = move |disk: &dyn Disk| {
+            if let Some(release) = withdrawn {
+                return trier.written_additions(release, sampled, disk);
+            }
             let mut shown = 0;
             let trials = sampled.into_iter().map(|(subject, view)| {
                 let trial = trier.upgrade(subject, view, disk, shown < MOST_SHOWN)?;
@@ -57,7 +67,7 @@ impl Home<'_> {
         let Some(app) = self.app_of(db).map(|it| it.into_owned()) else {
             return self.refuse(call.id, Code::Conflict.error("the database has no app"));
         };
-        let (subject, view, trier) = (self.subject(db), self.view_later(db), self.trier(app));
+        let (subject, view, trier) = (self.subject(db), self.view_later(db), self.trier(app, TIME));
         let work = move |disk: &dyn Disk| {
             let mut view = view();
             let rows_changed = trier.write(db, &request, &mut view, disk)?;
@@ -74,8 +84,8 @@ impl Home<'_> {
         Subject { db, name, version: self.replica.state.databases[&db].identity.version }
     }
 
-    fn trier(&mut self, app: App) -> Trier {
-        let deadline = self.leader.deadlines.add(self.env.now.steady + TIME);
+    fn trier(&mut self, app: App, time: Duration) -> Trier {
+        let deadline = self.leader.deadlines.add(self.env.now.steady + time);
         let ends = deadline.clone();
         let scratch = ScratchFolder::new(self.env, self.replica.id, move || !ends.has_passed());
         let allowance = Allowance {
@@ -103,6 +113,17 @@ impl Home<'_> {
             app.is_followed_by(version).then(|| app.add(version.clone()))?;
         }
         Some((id, app))
+    }
+
+    /// Of the databases that have taken a release, those that were written last.
+    fn last_written(&self, app: AppId, release: Version, count: usize) -> Vec<DbId> {
+        let all = self.replica.state.databases.iter().map(|(db, it)| (*db, &it.identity));
+        let takers = all.filter(|(_, it)| {
+            it.app == Some(app) && it.version >= release && it.hidden == Hidden::No
+        });
+        let mut takers = Vec::from_iter(takers.map(|(db, it)| (it.changed_at, db)));
+        takers.sort_unstable();
+        takers.into_iter().rev().take(count).map(|(_, db)| db).collect()
     }
 
     /// The largest database, which has the most rows that may not fit, and others at random.
@@ -158,6 +179,46 @@ impl Trier {
         view.apply(disk, &commit.delta)
             .map_err(|fault| Code::Unavailable.error(fault.to_string()))?;
         Ok(commit.changes.iter().count() as u64)
+    }
+
+    /// For each addition of the release, the first database in which clients have written to it. The name of
+    /// the addition stands as the table of a value.
+    fn written_additions(
+        &self,
+        release: Version,
+        sampled: Vec<(Subject, impl FnOnce() -> View)>,
+        disk: &dyn Disk,
+    ) -> Vec<Result<Trial, Untried>> {
+        let (mut sought, mut trials) = (self.app.additions(release), Vec::new());
+        for (Subject { db, name: database, .. }, view) in sampled {
+            if sought.is_empty() || (self.is_late)() {
+                break;
+            }
+            let mut view = view();
+            let mut pages = view.reader(disk);
+            let context = Context { db, ..Context::new(&mut pages, Some(&self.app)) };
+            match self.engine.written_additions(context, (release, &sought), WITHDRAWAL_TIME) {
+                Ok(names) if names.is_empty() => {}
+                Ok(names) => {
+                    sought.retain(|it| !names.contains(&it.name));
+                    let value = |table| {
+                        let (key, column, before, after) = Default::default();
+                        ChangedValue { table, key, column, before, after }
+                    };
+                    let values = names.into_iter().map(value).collect();
+                    let (rows_changed, failed_version, cause) = Default::default();
+                    trials.push(Ok(Trial {
+                        database,
+                        rows_changed,
+                        failed_version,
+                        cause,
+                        values,
+                    }));
+                }
+                Err(error) => trials.push(Err(Untried { database, reason: error.message })),
+            }
+        }
+        trials
     }
 
     fn upgrade(

@@ -274,6 +274,10 @@ impl Runner<'_, '_> {
                 (key.settings, self.session.pragmas) = (settings, settings.to_session());
             }
             Handling::TrustIndexes => self.trust_suspect_indexes()?,
+            Handling::AbandonWrites => {
+                self.admit_write(Kind::Pragma)?;
+                crate::upgrade::additions::forget(&mut self.host.draft.borrow_mut().header);
+            }
             Handling::DeferForeignKeys(on) => {
                 *tainted = true;
                 handle.pragma_update(None, "defer_foreign_keys", on)?;

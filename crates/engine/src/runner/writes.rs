@@ -316,6 +316,10 @@ impl Runner<'_, '_> {
             draft.header.is_examined &=
                 !self.shape().may_have_lost_words && !self.rules.may_have_heirs;
         }
+        if let Some(release) = self.host.capture.borrow().now.written_release {
+            let is_loaded = self.connection.key.settings.loading;
+            crate::upgrade::additions::note_write(&mut draft.header, release, is_loaded);
+        }
         draft.header.is_unchecked &= self.connection.missed_ddl || !draft.is_written();
         self.host.capture.borrow_mut().commit();
         Ok(())

@@ -1,5 +1,6 @@
 //! The engine against stock SQLite: results, pages rebuilt from deltas, and rows rebuilt from changes.
 
+mod additions;
 mod ahead;
 mod apps;
 mod cases;

@@ -28,9 +28,11 @@ pub(crate) use last_triggers::LastTriggers;
 pub(crate) use strays::{Stray, unabandoned};
 pub(crate) use unreturned::unreturned;
 
+use crate::effects::table_of;
 use crate::keys::LooseKey;
 use crate::names::{HIDDEN, Names, ORDERED};
 use crate::own::OwnRows;
+use crate::plan::Plan;
 use crate::retyping::may_lack_marks;
 use crate::sql::Tokens;
 use crate::sql::insert::Insert;
@@ -47,7 +49,7 @@ use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use tidewater_model::planted::planted;
-use tidewater_model::schema::{AppVersion, Schema};
+use tidewater_model::schema::{AppVersion, ObjectKind, Schema};
 use tidewater_model::{Code, Result, StorageClass, ValueRef, Version};
 use tidewater_sqlite::clients::{FORMER_TRIGGER, PASSING_BACK};
 use tidewater_sqlite::declared::{Declarations, declare};
@@ -61,6 +63,7 @@ pub struct Lens {
     is_newest: bool,
     /// If not, it serves a migration, whose replay must give the rows that it gave.
     serves_clients: bool,
+    has_writable_views: bool,
     tables: HashMap<String, Captured>,
     differences: TableMappings,
     /// In lower case.
@@ -118,7 +121,9 @@ impl Lens {
         entries.extend(upkeep.iter().zip(0..).map(|(it, n)| it.guard(n, storage, &client.schema)));
         let schemas = [&newest.schema, &client.schema];
         conversions::join_writes(&mut entries, storage, &client.schema);
-        saves::mark(&mut entries, storage, schemas);
+        let had =
+            (client.version < newest.version).then(|| Plan::storage_of(client)).transpose()?;
+        saves::mark(&mut entries, [storage, had.as_ref().unwrap_or(storage)], schemas);
         let has_other_rules = app.returning_for([newest, client]).is_some()
             || !upkeep.is_empty()
             || entries.iter().any(|it| it.name.starts_with(FORMER_TRIGGER));
@@ -129,6 +134,11 @@ impl Lens {
             suspect_since: if suspect_indexes.is_empty() { Version(0) } else { suspects.since },
             suspect_indexes,
             serves_clients: true,
+            has_writable_views: client
+                .schema
+                .objects
+                .iter()
+                .any(|it| it.kind == ObjectKind::Trigger && table_of(&client.schema, it).is_none()),
             ..Self::with_entries(storage, schemas, client.version, entries, has_other_rules)
         })
     }
@@ -258,6 +268,10 @@ impl Lens {
     /// Whether its writes keep something up that only older versions have.
     pub fn passes_back(&self) -> bool {
         self.entries.iter().any(|it| it.name.contains(PASSING_BACK))
+    }
+
+    pub fn has_writable_views(&self) -> bool {
+        self.has_writable_views
     }
 
     pub fn loose_keys(&self) -> &[LooseKey] {

@@ -1,7 +1,10 @@
 //! Marks a client's triggers, so that its `REPLACE` of a row does to what the client can't see as its
 //! `UPDATE` would. [`tidewater_sqlite::replacing`] acts on the marks.
 //!
-//! The triggers that write what the client does see still take it for an insert, as in SQLite.
+//! So the triggers for updates write what is unseen, and those for inserts don't. What the client does see is
+//! still written as for an insert, as in SQLite. A trigger that writes both is split into parts.
+
+mod removals;
 
 use crate::effects::Write;
 use crate::keys::{ForeignKey, OnDelete};
@@ -11,121 +14,140 @@ use crate::sql::trigger::TriggerText;
 use crate::sql::{Edits, Tokens, commas, literal, quote};
 use crate::storage::{Storage, StoredTable, TreeKey};
 use crate::text::Entry;
+use removals::{Removals, triggers_on};
 use std::collections::BTreeSet;
+use tidewater_model::ColumnId;
 use tidewater_model::planted::planted;
 use tidewater_model::schema::Schema;
 use tidewater_sqlite::clients::FORMER_TRIGGER;
-use tidewater_sqlite::replacing::{BEFORE_REPLACE, OnReplace, SAVES};
+use tidewater_sqlite::replacing::{
+    BEFORE_DELETE, OnReplace, PART, REFILLS, SAVES, UNLESS_RECURSIVE, WRITES_UNSEEN, sparing,
+};
 
 /// A table in lower case, with a column unless the whole of it is meant.
 type Target = (String, Option<String>);
 
-/// Changes and adds to the triggers among a client's entries.
-pub fn mark(entries: &mut Vec<Entry>, storage: &Storage, [newest, client]: [&Schema; 2]) {
+/// Changes and adds to the triggers among a client's entries. `had` is the storage of the client's own version.
+pub fn mark(
+    entries: &mut Vec<Entry>,
+    [storage, had]: [&Storage; 2],
+    [newest, client]: [&Schema; 2],
+) {
     let has_former = || entries.iter().any(|it| it.name.starts_with(FORMER_TRIGGER));
     if std::ptr::eq(newest, client) && !has_former() || planted("replace-is-no-save") {
         return;
     }
-    let names = Names::of(client);
+    let (names, known) = (Names::of(client), Vec::from_iter(ForeignKey::all(had)));
+    let is_known = |key: &ForeignKey| {
+        known
+            .iter()
+            .any(|it| it.joins_as(key) && it.acts_on_delete() && it.on_delete() == key.on_delete())
+    };
     let keys =
-        ForeignKey::all(storage).filter(|it| it.is_dropped_in(client) && it.acts_on_delete());
-    let keys = Vec::from_iter(keys);
+        Vec::from_iter(ForeignKey::all(storage).filter(|it| it.acts_on_delete() && !is_known(it)));
+    let (declared, mut parts, mut added) = (entries.clone(), Vec::new(), Vec::new());
     for stored in &storage.tables {
-        let table = Table { stored, name: names.table(stored.id), names: &names, client };
-        let triggers = table.judge(entries);
-        let marks =
-            Vec::from_iter(triggers.iter().filter_map(|it| Some((it.at, it.mark(&triggers)?))));
-        let mut keys = Vec::from_iter(keys.iter().filter(|it| it.parent == stored.id));
-        if marks.is_empty() && keys.is_empty() {
+        let table = Table { stored, name: names.table(stored.id), storage, names: &names, client };
+        let triggers = table.judge(&declared);
+        let Removals { mut marks, guard, is_whole } = table.removals(&declared, &triggers);
+        marks.extend(triggers.iter().filter_map(|it| Some((it.at, it.mark(&triggers)?))));
+        for it in &triggers {
+            let fills = |table| it.filled.contains(&names.table(table).to_ascii_lowercase());
+            if keys.iter().any(|it| it.parent != it.child && fills(it.parent) && fills(it.child)) {
+                add_mark(&mut entries[it.at], REFILLS);
+            }
+            if !it.targets.is_empty() {
+                add_mark(&mut entries[it.at], WRITES_UNSEEN);
+            }
+        }
+        let keys = Vec::from_iter(keys.iter().filter(|it| it.parent == stored.id));
+        if marks.is_empty() && keys.is_empty() && guard.is_none() {
             continue;
         }
-        marks.into_iter().for_each(|(at, mark)| add_mark(&mut entries[at], mark));
-        entries.push(table.trigger(format!("{SAVES}{}", stored.id), "AFTER INSERT", "SELECT 1;"));
-        // A trigger that a save fires would add its children again, beside the old ones.
-        let is_refilled = |key: &&ForeignKey| {
-            let mut fired = triggers.iter().filter(|it| {
-                it.fired_by == Write::Insert && it.mark(&triggers) != Some(OnReplace::SkipsSaves)
-            });
-            key.on_delete() == OnDelete::Cascade
-                && storage.table(key.child).is_some_and(|it| it.primary_key != key.columns)
-                && fired.any(|it| it.filled.contains(&names.table(key.child)))
-        };
-        let refilled = Vec::from_iter(keys.extract_if(.., |it| is_refilled(it)));
-        // Triggers make the rows of a copy again.
-        let is_kept_up = |child: Target| {
-            [Write::Insert, Write::Update].iter().all(|write| {
-                triggers.iter().any(|it| it.fired_by == *write && it.targets.contains(&child))
-            })
-        };
-        keys.retain(|it| {
-            it.on_delete() != OnDelete::Refuse && !is_kept_up((names.table(it.child), None))
-        });
-        if !keys.is_empty() || !refilled.is_empty() {
-            entries.push(table.before_replace(&keys, &refilled));
+        for (at, mark) in marks {
+            let judged = triggers.iter().find(|it| it.at == at).expect("it was judged");
+            parts.extend(table.give_mark(&mut entries[at], judged, mark).map(|it| (at, it)));
         }
+        let saves = format!("{SAVES}{}{}", stored.id, if is_whole { "" } else { UNLESS_RECURSIVE });
+        added.push(table.marker(saves));
+        added.extend(guard.into_iter().chain(table.keeping_children(keys, &declared, &triggers)));
     }
+    // Each fires in the place of the trigger that it is a part of.
+    parts.sort_by_key(|it| it.0);
+    parts.into_iter().rev().for_each(|(at, part)| entries.insert(at, part));
+    entries.extend(added);
 }
 
-fn add_mark(trigger: &mut Entry, mark: OnReplace) {
-    trigger.name += mark.mark();
+fn add_mark(trigger: &mut Entry, mark: &str) {
+    trigger.name += mark;
     let tokens = Tokens::new(&trigger.sql);
     let mut edits = Edits::new(&tokens);
     edits.replace(2..3, format!(" {} ", quote(&trigger.name)));
     trigger.sql = edits.apply(tokens.all());
 }
 
-/// What one of a table's triggers for inserts or updates writes.
+/// What one of a table's triggers writes.
 struct Judged {
     /// Its place among the entries.
     at: usize,
     fired_by: Write,
+    is_after: bool,
     /// Those that the client can't see.
     targets: BTreeSet<Target>,
-    /// The tables among those that it inserts into.
+    /// Whether it also writes what the client sees.
+    is_seen: bool,
+    /// The tables that it inserts into.
     filled: BTreeSet<String>,
-    /// Whether it runs after the write, and has no other targets.
-    is_unseen: bool,
     /// Whether it may take a save for an update. Every trigger that writes one of its tables must.
     may_save: bool,
+    /// Whether all its targets are in its own table.
+    is_own: bool,
     /// Whether it sets hidden columns of its own table, and either nothing else or from its other columns.
     derives: bool,
-    /// Whether it only does what a new row needs once: it reads no more than the key, or only seeds rows.
-    is_for_new_rows: bool,
+    /// Whether it only puts the row's values in the place of what a search index or a copy had of it.
+    refreshes: bool,
 }
 
 impl Judged {
+    /// `None` for a delete's trigger, which [`Table::removals`] marks.
     fn mark(&self, all: &[Self]) -> Option<OnReplace> {
         let takes_over = |it: &Self| {
-            it.fired_by == Write::Update
-                && (it.may_save || it.derives)
-                && !it.targets.is_disjoint(&self.targets)
+            it.fired_by == Write::Update && it.may_save && !it.targets.is_disjoint(&self.targets)
         };
         match self.fired_by {
+            Write::Delete => None,
             Write::Update if self.derives => Some(OnReplace::Derives),
             Write::Update => self.may_save.then_some(OnReplace::TakesSaves),
-            _ if self.may_save && (self.is_for_new_rows || all.iter().any(takes_over)) => {
+            Write::Insert if self.may_save && self.is_own => Some(OnReplace::Skips),
+            // An app that only ever saves by `REPLACE` needs no trigger for updates.
+            Write::Insert if self.may_save && (!self.refreshes || all.iter().any(takes_over)) => {
                 Some(OnReplace::SkipsSaves)
             }
-            _ => self.is_unseen.then_some(OnReplace::IsUnseen),
+            Write::Insert => self.is_unseen().then_some(OnReplace::IsUnseen),
         }
+    }
+
+    /// Whether it runs after the write, and writes only what the client can't see.
+    fn is_unseen(&self) -> bool {
+        self.is_after && !self.is_seen && !self.targets.is_empty()
     }
 }
 
 struct Table<'a> {
     stored: &'a StoredTable,
     name: String,
+    storage: &'a Storage,
     names: &'a Names,
     client: &'a Schema,
 }
 
 impl Table<'_> {
     fn judge(&self, entries: &[Entry]) -> Vec<Judged> {
-        let own = entries.iter().enumerate().filter(|it| it.1.is_declared_trigger_on(&self.name));
-        let own = own.map(|(at, it)| (at, TriggerText::read(&it.sql)));
-        let own = own.filter(|it| it.1.fired_by != Write::Delete);
+        let own = triggers_on(entries, &self.name);
         let mut all = Vec::from_iter(own.map(|(at, it)| self.judge_one(at, &it)));
         for _ in 0..all.len() {
-            let others = all.iter().filter(|it| !it.may_save).flat_map(|it| &it.targets);
+            let others = all.iter().filter(|it| !it.may_save && it.fired_by != Write::Delete);
+            let others = others.flat_map(|it| &it.targets);
             let taken = BTreeSet::from_iter(others.filter(|it| !self.is_named(&it.0)).cloned());
             all.iter_mut().for_each(|it| it.may_save &= it.targets.is_disjoint(&taken));
         }
@@ -135,30 +157,30 @@ impl Table<'_> {
     fn judge_one(&self, at: usize, trigger: &TriggerText) -> Judged {
         let (tokens, mut targets) = (&trigger.tokens, BTreeSet::new());
         let (mut is_seen, mut computes, mut filled) = (false, false, BTreeSet::new());
+        let mut only_replaces = true;
         for step in &trigger.steps {
-            match &step.target {
-                None => {}
-                Some((write, table)) if !self.is_named(table) && !self.client_has(table) => {
-                    filled.extend((*write == Write::Insert).then(|| table.to_ascii_lowercase()));
-                    targets.insert((table.to_ascii_lowercase(), None));
-                }
-                Some((Write::Update, table)) => {
-                    for (columns, span) in &step.assignments {
-                        let (hidden, seen): (Vec<_>, Vec<_>) =
-                            columns.iter().partition(|it| it.starts_with(HIDDEN));
-                        let is_input = |at| {
-                            self.is_value(tokens, at)
-                                && !columns.iter().any(|it| tokens.names(at, it))
-                        };
-                        is_seen |= !seen.is_empty();
-                        computes |= self.is_named(table)
-                            && !hidden.is_empty()
-                            && span.clone().any(is_input);
-                        let target = |it: &String| (table.to_ascii_lowercase(), Some(it.clone()));
-                        targets.extend(hidden.into_iter().map(target));
-                    }
-                }
-                Some(_) => is_seen = true,
+            let Some((write, table)) = &step.target else { continue };
+            filled.extend((*write == Write::Insert).then(|| table.to_ascii_lowercase()));
+            if self.is_unseen(table, None) {
+                targets.insert((table.to_ascii_lowercase(), None));
+                let policy = Insert::at(tokens, step.span.start).and_then(|it| it.on_conflict);
+                only_replaces &=
+                    self.named(table).is_none() || policy.as_deref() == Some("REPLACE");
+                continue;
+            }
+            is_seen |= *write != Write::Update;
+            for (columns, span) in step.assignments.iter().filter(|_| *write == Write::Update) {
+                let (hidden, seen): (Vec<_>, Vec<_>) =
+                    columns.iter().partition(|it| it.starts_with(HIDDEN));
+                let is_input = |at| {
+                    self.is_value(tokens, at) && !columns.iter().any(|it| tokens.names(at, it))
+                };
+                is_seen |= !seen.is_empty();
+                only_replaces &= hidden.is_empty();
+                computes |=
+                    self.is_named(table) && !hidden.is_empty() && span.clone().any(is_input);
+                let target = |it: &String| (table.to_ascii_lowercase(), Some(it.clone()));
+                targets.extend(hidden.into_iter().map(target));
             }
         }
         let of_row =
@@ -166,18 +188,91 @@ impl Table<'_> {
         // A save gives such a row another rowid.
         let needs_rowid = self.stored.key == TreeKey::Rowid
             && of_row().any(|at| ["rowid", "_rowid_", "oid"].iter().any(|it| tokens.names(at, it)));
-        let is_unseen = trigger.is_after && !is_seen && !targets.is_empty();
-        let is_own = is_unseen && targets.iter().all(|it| self.is_named(&it.0));
+        let follows = trigger.is_after && !targets.is_empty();
+        let is_own = follows && targets.iter().all(|it| self.is_named(&it.0));
         Judged {
             at,
             fired_by: trigger.fired_by,
-            may_save: is_own || is_unseen && !needs_rowid,
+            is_after: trigger.is_after,
+            may_save: is_own || follows && !needs_rowid,
+            is_own,
             derives: is_own || computes,
-            is_for_new_rows: !of_row().any(|at| self.is_value(tokens, at)) || only_seeds(trigger),
-            is_unseen,
+            refreshes: only_replaces && of_row().any(|at| self.is_value(tokens, at)),
+            is_seen,
             targets,
             filled,
         }
+    }
+
+    /// Whether the client lacks another table, or else a column.
+    fn is_unseen(&self, table: &str, column: Option<&str>) -> bool {
+        !self.is_named(table) && !self.client_has(table)
+            || column.is_some_and(|it| it.starts_with(HIDDEN))
+    }
+
+    /// Marks a trigger, or else the part of it that a `REPLACE` fires in its place. It returns any such part.
+    fn give_mark(&self, trigger: &mut Entry, judged: &Judged, mark: OnReplace) -> Option<Entry> {
+        let part = |trigger: &Entry, is_unseen| {
+            let keeps =
+                |table: &str, column: Option<&str>| self.is_unseen(table, column) == is_unseen;
+            let sql = TriggerText::read(&trigger.sql).only_with_tests(keeps)?;
+            let mut part = Entry { sql, ..trigger.clone() };
+            add_mark(&mut part, PART);
+            Some(part)
+        };
+        let updates_own_table = judged.targets.iter().any(|it| self.is_named(&it.0));
+        if judged.fired_by == Write::Update && (judged.is_seen || updates_own_table) {
+            let mut part = part(trigger, true)?;
+            add_mark(&mut part, mark.mark());
+            return Some(part);
+        }
+        add_mark(trigger, mark.mark());
+        judged.is_seen.then(|| part(trigger, false))?
+    }
+
+    /// The triggers that keep a row's children by these keys, which the client lacks.
+    fn keeping_children(
+        &self,
+        mut keys: Vec<&ForeignKey>,
+        entries: &[Entry],
+        triggers: &[Judged],
+    ) -> Vec<Entry> {
+        let name = |key: &&ForeignKey| {
+            let columns = key.columns.iter().map(|it| self.names.column(key.child, *it));
+            sparing([self.name.clone(), self.names.table(key.child)].into_iter().chain(columns))
+        };
+        let names = BTreeSet::from_iter(keys.iter().map(name));
+        let mut added = Vec::from_iter(names.into_iter().map(|it| self.marker(it)));
+        let child = |key: &ForeignKey| self.names.table(key.child).to_ascii_lowercase();
+        // A trigger that a save fires would add its children again, beside the old ones.
+        let is_refilled = |key: &&ForeignKey| {
+            let mut fired = triggers.iter().filter(|it| {
+                it.fired_by == Write::Insert && it.mark(triggers) != Some(OnReplace::SkipsSaves)
+            });
+            key.on_delete() == OnDelete::Cascade
+                && self.storage.table(key.child).is_some_and(|it| it.primary_key != key.columns)
+                && fired.any(|it| !it.may_save && it.filled.contains(&child(key)))
+        };
+        let refilled = Vec::from_iter(keys.extract_if(.., |it| is_refilled(it)));
+        keys.retain(|it| {
+            it.on_delete() != OnDelete::Refuse && !self.is_remade(&child(it), entries, triggers)
+        });
+        if !keys.is_empty() || !refilled.is_empty() {
+            added.push(self.before_delete(&keys, &refilled));
+        }
+        added
+    }
+
+    /// A trigger that nothing fires.
+    fn marker(&self, name: String) -> Entry {
+        self.trigger(name, "AFTER INSERT", "SELECT 1;")
+    }
+
+    /// Any of the stored tables.
+    fn named(&self, name: &str) -> Option<Self> {
+        let mut all = self.storage.tables.iter().map(|it| (it, self.names.table(it.id)));
+        let (stored, name) = all.find(|it| it.1.eq_ignore_ascii_case(name))?;
+        Some(Self { stored, name, ..*self })
     }
 
     fn is_named(&self, name: &str) -> bool {
@@ -199,47 +294,51 @@ impl Table<'_> {
 
     /// Refuses a `REPLACE` that would take the children of these `keys` from a row by giving that another key,
     /// and deletes those that are `refilled`.
-    fn before_replace(&self, keys: &[&ForeignKey], refilled: &[&ForeignKey]) -> Entry {
+    fn before_delete(&self, keys: &[&ForeignKey], refilled: &[&ForeignKey]) -> Entry {
         let column = |table, id| quote(&self.names.column(table, id));
-        let (mut listed, mut tests) = (BTreeSet::new(), String::new());
-        for key in keys {
-            let parents =
-                Vec::from_iter(key.parent_columns.iter().map(|it| column(key.parent, *it)));
-            let [old, new] =
-                ["OLD", "NEW"].map(|row| commas(parents.iter().map(|it| format!("{row}.{it}"))));
-            let changed =
-                parents.iter().map(|it| format!("OLD.{it} IS NOT NEW.{it} COLLATE BINARY"));
-            let message = literal(&format!(
-                "this REPLACE would give a row of {} another {}, and so part it from rows that a later \
-                 schema version has added: keep that value, or use an upsert",
-                self.name,
-                new.replace("NEW.", "")
-            ));
-            tests += &format!(
-                "SELECT RAISE(ABORT, {message}) WHERE ({}) AND EXISTS (SELECT 1 FROM {} WHERE ({old}) = ({})); ",
-                Vec::from_iter(changed).join(" OR "),
+        let children = |key: &ForeignKey| {
+            format!(
+                "FROM {} WHERE ({}) = ({})",
                 quote(&self.names.table(key.child)),
+                commas(
+                    key.parent_columns.iter().map(|it| format!("OLD.{}", column(key.parent, *it)))
+                ),
                 commas(key.columns.iter().map(|it| column(key.child, *it)))
-            );
-            listed.extend(parents);
-        }
-        for key in refilled {
-            let parents = key.parent_columns.iter().map(|it| column(key.parent, *it));
-            tests += &format!(
-                "DELETE FROM {} WHERE ({}) = ({}); ",
-                quote(&self.names.table(key.child)),
-                commas(parents.clone().map(|it| format!("OLD.{it}"))),
-                commas(key.columns.iter().map(|it| column(key.child, *it)))
-            );
-            listed.extend(parents);
-        }
-        let name = format!("{BEFORE_REPLACE}{}", self.stored.id);
-        self.trigger(name, &format!("AFTER UPDATE OF {}", commas(listed)), &tests)
+            )
+        };
+        let tests = keys
+            .iter()
+            .map(|it| self.refusal(&it.parent_columns, &format!("SELECT 1 {}", children(it))));
+        let body = String::from_iter(
+            tests.chain(refilled.iter().map(|it| format!("DELETE {}; ", children(it)))),
+        );
+        let listed = keys.iter().chain(refilled).flat_map(|it| &it.parent_columns);
+        let listed = BTreeSet::from_iter(listed.map(|it| column(self.stored.id, *it)));
+        let name = format!("{BEFORE_DELETE}{}", self.stored.id);
+        self.trigger(name, &format!("AFTER UPDATE OF {}", commas(listed)), &body)
+    }
+
+    /// The statement that fails a `REPLACE` if that changes this key, and the query finds some `rows`.
+    fn refusal(&self, key: &[ColumnId], rows: &str) -> String {
+        let key =
+            Vec::from_iter(key.iter().map(|it| quote(&self.names.column(self.stored.id, *it))));
+        let changed = key.iter().map(|it| format!("OLD.{it} IS NOT NEW.{it} COLLATE BINARY"));
+        let message = literal(&format!(
+            "this REPLACE would give a row of {} another {}, and so part it from rows that another \
+             schema version has added: keep that value, or use an upsert",
+            self.name,
+            commas(&key)
+        ));
+        let changed = Vec::from_iter(changed).join(" OR ");
+        format!("SELECT RAISE(ABORT, {message}) WHERE ({changed}) AND EXISTS ({rows}); ")
     }
 
     fn trigger(&self, name: String, event: &str, body: &str) -> Entry {
-        let sql =
-            format!("CREATE TRIGGER {name} {event} ON {} BEGIN {body} END", quote(&self.name));
+        let sql = format!(
+            "CREATE TRIGGER {} {event} ON {} BEGIN {body} END",
+            quote(&name),
+            quote(&self.name)
+        );
         let table_name = self.name.clone();
         Entry { kind: "trigger", name, table_name, sql, table: None, columns: Vec::new() }
     }
@@ -247,15 +346,4 @@ impl Table<'_> {
 
 fn is_row(tokens: &Tokens, at: usize) -> bool {
     tokens.names(at, "new") || tokens.names(at, "old")
-}
-
-/// Whether each of its statements is an `INSERT … VALUES` that expects no conflict.
-fn only_seeds(TriggerText { tokens, steps, .. }: &TriggerText) -> bool {
-    steps.iter().all(|step| {
-        Insert::at(tokens, step.span.start).is_some_and(|it| {
-            it.on_conflict.is_none()
-                && tokens.is(it.source.start, "VALUES")
-                && it.source.end == step.span.end
-        })
-    })
 }

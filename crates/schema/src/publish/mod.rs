@@ -8,6 +8,7 @@ mod cascades;
 mod conversions;
 mod dropped_formulas;
 mod former_keys;
+mod formulas;
 mod in_step;
 mod inheritance;
 mod locked_defaults;
@@ -26,6 +27,7 @@ mod stored_formulas;
 mod storing;
 mod successors;
 mod survival;
+mod suspects;
 mod temporary;
 mod transactions;
 mod trial;
@@ -48,6 +50,7 @@ pub(crate) use script::{bounded, scratch};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use storing::Storing;
+pub use suspects::SuspectRelease;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::updates::{ClusterVersion, Since};
 use tidewater_model::{AppId, Code, Error, Timestamp, Version};
@@ -204,6 +207,7 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
         shared,
         cluster_version: migration.cluster_version,
         abandoned: None,
+        guarded: None,
         time_units: crate::time_units::after(time_units, &sql, &schema, migration.cluster_version)?,
         sync_rules: crate::sync_rules::after(
             sync_rules,
@@ -239,7 +243,8 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
     successors::check_passing_back(&app)?;
     if !migration.abandon_writes.is_empty() || !additions::moves_nothing(&events) {
         let stranded = successors::abandoned(&app, migration)?;
-        let abandoned = Vec::from_iter(&stranded | &in_step::abandoned(&app, migration)?);
+        let out_of_step = &stranded | &in_step::abandoned(&app, migration)?;
+        let abandoned = Vec::from_iter(&out_of_step | &formulas::abandoned(&app, migration)?);
         if !abandoned.is_empty() {
             let abandoned = Since::new(migration.cluster_version, abandoned);
             let abandoned = Some(abandoned.ok_or_else(|| Mistake::new(NOT_FINALIZED))?);

@@ -4,6 +4,10 @@
 //! such value to another must then change the copy, and likewise the other way. That needs no formula, and
 //! holds whatever ids or stamps the triggers add. A sample that a constraint refuses proves nothing.
 
+mod formulas;
+
+pub use formulas::Disagreement;
+
 use super::samples::new_database;
 use super::script::{bound, bounded};
 use super::trial_rows::{Row, SampleRows};
@@ -40,6 +44,9 @@ pub struct Trial<'a> {
     empty: Vec<u8>,
     /// The rows of a group differ only in that column.
     groups: Vec<Vec<Row>>,
+    has_samples: bool,
+    /// Set if no sample fits the table's `CHECK`s, as where a column has a format.
+    ignores_checks: bool,
 }
 
 /// The values of some columns, as SQL literals.
@@ -53,7 +60,7 @@ struct Migrated<'a> {
 }
 
 impl<'a> Trial<'a> {
-    /// It shares its time with so many `trials`. `None` for a key, and if no sample can be made.
+    /// It shares its time with so many `trials`. `None` for a key.
     pub fn new(
         app: &'a App,
         client: &'a AppVersion,
@@ -70,12 +77,17 @@ impl<'a> Trial<'a> {
         let fits = |row: &Row| database.after(&row.insert(table), &[]).is_some();
         let most = EFFORT / (trials * (client.schema.tables.len() + 10));
         let left_out = |it: &Column| heirs.contains(&(table.id, it.id));
-        let groups = SampleRows::new(app, client, table, &left_out).groups(
-            column,
-            &fits,
-            most.max(LEAST_SAMPLES),
-        );
-        Some(Self { app, client, table, column, heirs, empty, groups })
+        let rows = SampleRows::new(app, client, table, &left_out);
+        let groups = || rows.groups(column, &fits, most.max(LEAST_SAMPLES));
+        let checked = groups();
+        let ignores_checks = checked.is_none();
+        let groups = checked.or_else(|| database.ignore_checks().and_then(|()| groups()));
+        let (has_samples, groups) = (groups.is_some(), groups.unwrap_or_default());
+        Some(Self { app, client, table, column, heirs, empty, groups, has_samples, ignores_checks })
+    }
+
+    pub fn has_samples(&self) -> bool {
+        self.has_samples
     }
 
     /// The first such write on a database `at` some version.
@@ -125,11 +137,24 @@ impl<'a> Trial<'a> {
         connection
             .deserialize_read_exact(MAIN_DB, &self.empty[..], self.empty.len(), false)
             .ok()?;
-        Database::new(self.app, connection, self.client.version, self.client)
+        let database = Database::new(self.app, connection, self.client.version, self.client)?;
+        if self.ignores_checks {
+            database.ignore_checks()?;
+        }
+        Some(database)
+    }
+
+    /// The client's update that gives the original the value which it has in this row.
+    fn update_to(&self, row: &Row) -> String {
+        let (table, column) = (quote(&self.table.name), quote(&self.column.name));
+        format!("UPDATE {table} SET {column} = {}", row.value(self.column))
     }
 
     /// `None` if a migration repairs the row's original, as no trigger need do that.
-    fn migrated(&self, row: &'a Row, to: Version, heirs: &[Place]) -> Option<Migrated<'a>> {
+    fn migrated<'r>(&self, row: &'r Row, to: Version, heirs: &[Place]) -> Option<Migrated<'r>>
+    where
+        'a: 'r,
+    {
         let database = self.start()?;
         database.run(&row.insert(self.table))?;
         let written = database.read(&[self.from()])?;
@@ -144,12 +169,9 @@ impl<'a> Trial<'a> {
         empty: &Database,
         heirs: &[Place],
     ) -> Option<Missed> {
-        let set = |it: &Migrated| {
-            let (table, column) = (quote(&self.table.name), quote(&self.column.name));
-            format!("UPDATE {table} SET {column} = {}", it.row.value(self.column))
-        };
-        let writes =
-            Vec::from_iter(all.iter().map(|it| Some([it.row.insert(self.table), set(it)])));
+        let writes = Vec::from_iter(
+            all.iter().map(|it| Some([it.row.insert(self.table), self.update_to(it.row)])),
+        );
         let (write, sql) = first_unnoticed(all, &writes, Some(empty), heirs)?;
         Some(Missed { by_newest: false, write, sql })
     }
@@ -297,6 +319,10 @@ impl<'a> Database<'a> {
             connection.execute_batch("COMMIT").ok()?;
         }
         Self::new(app, connection, to, client)
+    }
+
+    fn ignore_checks(&self) -> Option<()> {
+        self.connection.execute_batch("PRAGMA ignore_check_constraints = ON").ok()
     }
 
     fn run(&self, sql: &str) -> Option<usize> {

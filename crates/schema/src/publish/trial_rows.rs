@@ -91,15 +91,16 @@ impl<'a> SampleRows<'a> {
     }
 
     /// At `most` so many rows that `fit`. The first group has many values of `varied`. Each other has two, beside other
-    /// values in the rest of the row.
+    /// values in the rest of the row. `None` if no row fits.
     pub fn groups(
         &self,
         varied: &Column,
         fits: &dyn Fn(&Row) -> bool,
         mut most: usize,
-    ) -> Vec<Vec<Row>> {
+    ) -> Option<Vec<Vec<Row>>> {
         let own = self.choices.iter().find(|it| it.column.id == varied.id);
-        let Some((first, own)) = self.first_row(fits).zip(own) else { return Vec::new() };
+        let first = self.first_row(fits)?;
+        let Some(own) = own else { return Some(Vec::new()) };
         // Triggers find a row by its key. Without a primary one, any column may serve as that.
         let key = &self.table.primary_key;
         let is_other = |it: &&Choices| {
@@ -125,7 +126,7 @@ impl<'a> SampleRows<'a> {
             most -= group.len();
             groups.extend((group.len() > 1).then_some(group));
         }
-        groups
+        Some(groups)
     }
 
     fn first_row(&self, fits: &dyn Fn(&Row) -> bool) -> Option<Row> {
@@ -153,10 +154,24 @@ fn plain_values(column: &Column) -> &'static [&'static str] {
         _ if declared.contains("DATE") || declared.contains("TIME") => {
             &["'2001-02-03 04:05:06'", "'2012-11-10 09:08:07'"]
         }
+        _ if declared.contains("BLOB") => &["X'25'", "X'04B4'"],
         Affinity::Text => &["'Ab Cd'", "'37'", "''", "'1204'", "'2001-02-03 04:05:06'"],
         Affinity::Real => &["37.0", "1204.5", "0.0", "-3.0"],
         _ => &["37", "1204", "0", "1", "-3"],
     }
+}
+
+/// JSON that has a value at a path such as `'$.a.b'`.
+fn documents(path: &str) -> Vec<String> {
+    let keys = path.strip_prefix("'$.").and_then(|it| it.strip_suffix('\''));
+    let keys = keys.filter(|it| it.chars().all(|it| it.is_alphanumeric() || "_.".contains(it)));
+    let nested = |keys: &str, value: &str| {
+        keys.rsplit('.').fold(value.to_owned(), |inner, key| format!(r#"{{"{key}":{inner}}}"#))
+    };
+    Vec::from_iter(
+        keys.into_iter()
+            .flat_map(|keys| ["37", "1204"].map(|it| format!("'{}'", nested(keys, it)))),
+    )
 }
 
 /// A whole number comes with the next, for a condition with `>`.
@@ -171,6 +186,9 @@ fn constants(column: &Column, texts: &[Tokens]) -> Vec<String> {
                 .take_while(|at| !tokens.is_any(*at, &[";", "AND", "OR", "BEGIN", "THEN", "WHERE"]))
         });
         for word in near.filter(|at| tokens.is_literal(*at)).map(|at| tokens.word(at)) {
+            found.extend(
+                documents(word).into_iter().filter(|it| !found.contains(it)).collect::<Vec<_>>(),
+            );
             let next = word.parse::<i64>().ok().map(|it| it.saturating_add(1).to_string());
             let is_of_its_type =
                 column.declared_type.is_empty() || word.starts_with('\'') == is_text;

@@ -18,6 +18,7 @@ use crate::virtual_table::VirtualTable;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Schema};
+use tidewater_model::updates::{ClusterVersion, Since};
 use tidewater_model::versions::withdrawing;
 use tidewater_model::{Timestamp, Version};
 
@@ -26,14 +27,15 @@ pub fn withdraw(
     earlier: &App,
     published_at: Timestamp,
     abandon_writes: &[String],
+    in_force: ClusterVersion,
 ) -> Result<App, Mistake> {
-    let (app, tested) = withdrawn(earlier, published_at, abandon_writes)?;
+    let (app, tested) = withdrawn(earlier, published_at, abandon_writes, in_force)?;
     successors::check_withdrawal(earlier, abandon_writes, &tested).map(|()| app)
 }
 
 /// A stage must be able to end in a withdrawal, if need be by abandoning writes.
 pub fn check_may_be_staged(app: &App) -> Result<(), Mistake> {
-    withdrawn(app, Timestamp::default(), &[]).map(drop)
+    withdrawn(app, Timestamp::default(), &[], ClusterVersion::default()).map(drop)
 }
 
 /// Also names the foreign keys whose children each database will test.
@@ -41,6 +43,7 @@ fn withdrawn(
     earlier: &App,
     published_at: Timestamp,
     abandon_writes: &[String],
+    in_force: ClusterVersion,
 ) -> Result<(App, Vec<String>), Mistake> {
     let release = earlier.last_standing_release();
     // If later ones have been withdrawn, this has the release's schema, and stores what they left.
@@ -89,6 +92,9 @@ fn withdrawn(
     ));
     let step_back = Release { storages, schemas, stages: &plan.stages, sql: &instead.sql };
     plan.effects = Some(Effects::work_out(&step_back));
+    let additions = earlier.additions(release).into_iter();
+    let guarded = additions.filter(|it| !it.is_among(abandon_writes)).map(|it| it.name);
+    plan.guarded = Since::new(in_force, Vec::from_iter(guarded)).filter(|it| !it.is_empty());
 
     let version = last.version.next();
     let mut app = earlier.clone();

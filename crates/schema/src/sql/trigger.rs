@@ -51,6 +51,19 @@ impl<'a> TriggerText<'a> {
     /// The trigger with only those writes that `keeps` picks, by their table and, in an update, their
     /// column. `None` if that leaves none.
     pub fn only(&self, keeps: impl Fn(&str, Option<&str>) -> bool) -> Option<String> {
+        self.narrowed(keeps, false)
+    }
+
+    /// Likewise, but with its `SELECT`s, which may raise errors.
+    pub fn only_with_tests(&self, keeps: impl Fn(&str, Option<&str>) -> bool) -> Option<String> {
+        self.narrowed(keeps, true)
+    }
+
+    fn narrowed(
+        &self,
+        keeps: impl Fn(&str, Option<&str>) -> bool,
+        keeps_tests: bool,
+    ) -> Option<String> {
         let (mut edits, mut has_any) = (Edits::new(&self.tokens), false);
         for Step { span, target, assignments } in &self.steps {
             let is_kept = match target {
@@ -66,6 +79,7 @@ impl<'a> TriggerText<'a> {
                     !kept.is_empty()
                 }
                 Some((_, table)) => keeps(table, None),
+                None if keeps_tests => continue,
                 None => false,
             };
             if !is_kept {

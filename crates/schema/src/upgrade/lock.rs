@@ -1,7 +1,8 @@
 //! Fails the upgrade of a locked app if its migration stores values that the lock forbids.
 //!
 //! Values from before the lock may stay, and a file may correct its own. So each column that it writes has
-//! its forbidden values counted before and after.
+//! its forbidden values counted before and after. A retype makes sound values forbidden, so counts alone could hide
+//! new ones. A column that the file sets must therefore have none that it didn't have before.
 
 use super::{misfit, unavailable};
 use crate::names::Names;
@@ -9,22 +10,36 @@ use crate::plan::KEEPS_IN_STEP;
 use crate::sql::affinity::allowed_classes;
 use crate::sql::{commas, literal, quote};
 use crate::storage::Storage;
-use crate::{App, published_under};
+use crate::{App, from_sqlite, published_under};
 use rusqlite::Connection;
+use rustc_hash::FxBuildHasher;
+use std::collections::HashSet;
+use std::hash::BuildHasher;
 use tidewater_model::schema::AppVersion;
-use tidewater_model::{Result, StorageClass};
+use tidewater_model::{Result, StorageClass, ValueRef};
+
+const MOST_VALUES: usize = 1 << 18;
 
 type Shape<'a> = (&'a Storage, &'a Names);
 
 /// How to count them in databases of two shapes.
 #[derive(Default)]
-pub struct LockTest(Vec<TableTest>);
+pub struct LockTest(Vec<ColumnTest>);
 
-struct TableTest {
-    /// Each has a count for every column. The table may not have been there before.
+struct ColumnTest {
+    /// Each selects the forbidden values. The column may not have been there before.
     before: Option<String>,
     after: String,
-    causes: Vec<String>,
+    is_set: bool,
+    cause: String,
+}
+
+/// The forbidden values of one column.
+#[derive(Default)]
+pub struct Forbidden {
+    count: u64,
+    /// They are all here unless there are [`MOST_VALUES`].
+    hashes: HashSet<u64>,
 }
 
 impl LockTest {
@@ -46,62 +61,78 @@ impl LockTest {
                         || effects.inserts_into(table.id)
                         || it.added_in == version.version)
             });
-            let columns = Vec::from_iter(columns);
-            let select = |(storage, names): Shape| {
-                let stored = storage.table(table.id).filter(|_| !columns.is_empty())?;
-                let counts = columns.iter().map(|column| {
+            for column in columns {
+                let select = |(storage, names): Shape| {
+                    storage.table(table.id)?.column(column.id)?;
                     let allowed =
                         allowed_classes(&column.declared_type).iter().map(|it| literal(it.name()));
-                    let name = stored
-                        .column(column.id)
-                        .map_or("NULL".into(), |it| quote(&names.column(table.id, it.id)));
-                    format!(
-                        "count(*) FILTER (WHERE typeof({name}) NOT IN ('null', {}))",
+                    Some(format!(
+                        "SELECT {0} FROM main.{1} WHERE typeof({0}) NOT IN ('null', {2})",
+                        quote(&names.column(table.id, column.id)),
+                        quote(&names.table(table.id)),
                         commas(allowed)
-                    )
-                });
-                Some(format!(
-                    "SELECT {} FROM main.{}",
-                    commas(counts),
-                    quote(&names.table(table.id))
-                ))
-            };
-            let causes = columns.iter().map(|it| {
-                format!(
-                    "{}.{} is {} and the app is locked, but this version would store values of another type \
-                     there: change the rows that they come from, or withdraw it and convert them with CAST",
-                    table.name, it.name, it.declared_type
-                )
-            });
-            tests.extend(select(after).map(|after| TableTest {
-                before: select(before),
-                after,
-                causes: causes.collect(),
-            }));
+                    ))
+                };
+                tests.extend(select(after).map(|after| ColumnTest {
+                    before: select(before),
+                    after,
+                    is_set: effects.sets(table.id, column.id),
+                    cause: format!(
+                        "{}.{} is {} and the app is locked, but this version would store values of another type \
+                         there: change the rows that they come from, or withdraw it and convert them with CAST",
+                        table.name, column.name, column.declared_type
+                    ),
+                }));
+            }
         }
         Ok(Self(tests))
     }
 
     /// Comes before the migration.
-    pub fn count(&self, connection: &Connection) -> rusqlite::Result<Vec<Vec<i64>>> {
-        let count =
-            |it: &TableTest| it.before.as_ref().map_or(Ok(Vec::new()), |it| counts(connection, it));
-        self.0.iter().map(count).collect()
+    pub fn count(&self, connection: &Connection) -> rusqlite::Result<Vec<Forbidden>> {
+        let find = |it: &ColumnTest| match &it.before {
+            Some(select) => Forbidden::find(connection, select, it.is_set),
+            None => Ok(Forbidden::default()),
+        };
+        self.0.iter().map(find).collect()
     }
 
-    pub fn check(&self, connection: &Connection, before: &[Vec<i64>]) -> rusqlite::Result<()> {
+    pub fn check(&self, connection: &Connection, before: &[Forbidden]) -> rusqlite::Result<()> {
         for (test, before) in self.0.iter().zip(before) {
-            let mut after = counts(connection, &test.after)?.into_iter().enumerate();
-            if let Some((at, _)) = after.find(|(at, now)| now > before.get(*at).unwrap_or(&0)) {
-                return Err(misfit(test.causes[at].clone()));
+            let after = Forbidden::find(connection, &test.after, test.is_set)?;
+            let has_new =
+                before.hashes.len() < MOST_VALUES && !after.hashes.is_subset(&before.hashes);
+            if after.count > before.count || has_new {
+                return Err(misfit(test.cause.clone()));
             }
         }
         Ok(())
     }
 }
 
-fn counts(connection: &Connection, select: &str) -> rusqlite::Result<Vec<i64>> {
-    connection.query_row(select, [], |row| {
-        (0..row.as_ref().column_count()).map(|at| row.get(at)).collect()
-    })
+impl Forbidden {
+    fn find(connection: &Connection, select: &str, hashes: bool) -> rusqlite::Result<Self> {
+        let (mut found, mut select) = (Self::default(), connection.prepare(select)?);
+        let mut rows = select.raw_query();
+        while let Some(row) = rows.next()? {
+            found.count += 1;
+            if hashes && found.hashes.len() < MOST_VALUES {
+                found.hashes.insert(hash(from_sqlite(row.get_ref(0)?)));
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// A number is the same value in any type and spelling, since a retype converts between those.
+fn hash(value: ValueRef<'_>) -> u64 {
+    match value {
+        ValueRef::Null => 0,
+        ValueRef::Integer(it) => (it as f64).to_bits(),
+        ValueRef::Real(it) => it.to_bits(),
+        ValueRef::Text(bytes) | ValueRef::Blob(bytes) => {
+            let number = str::from_utf8(bytes).ok().and_then(|it| it.trim().parse().ok());
+            number.map_or_else(|| FxBuildHasher.hash_one(bytes), f64::to_bits)
+        }
+    }
 }

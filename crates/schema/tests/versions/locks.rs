@@ -37,6 +37,16 @@ fn an_upgrade_fails_if_it_stores_what_the_lock_forbids() {
         ("CREATE TABLE u(n INT); INSERT INTO u SELECT n FROM t", false),
         ("ALTER TABLE t ADD made INT DEFAULT CURRENT_TIMESTAMP", false),
         ("ALTER TABLE t ADD made TEXT DEFAULT CURRENT_TIMESTAMP", true),
+        ("ALTER TABLE t ALTER COLUMN price TO price INT; UPDATE t SET price = price * 100", false),
+        (
+            "ALTER TABLE t ALTER COLUMN price TO price INT; UPDATE t SET price = round(price * 100)",
+            true,
+        ),
+        (
+            "ALTER TABLE t ALTER COLUMN price TO price INT; UPDATE t SET price = 6 WHERE id = 2",
+            true,
+        ),
+        ("UPDATE t SET n = iif(id = 1, 0, 1.5)", false),
         (&rebuild("id"), true),
         (&rebuild("price"), false),
     ] {

@@ -7,6 +7,7 @@ mod differential;
 mod earlier;
 mod fleet;
 mod forms;
+mod formulas;
 mod in_step;
 mod laws;
 mod locks;

@@ -250,7 +250,8 @@ fn triggers_that_pass_writes_on_stay_while_an_older_version_needs_them() {
 fn a_withdrawal_drops_writes_to_a_copy_only_if_it_names_that() {
     let withdrawn = |fleet: &Fleet, names: &[&str]| {
         let names = Vec::from_iter(names.iter().map(|it| it.to_string()));
-        withdraw(&fleet.app, Timestamp::default(), &names).map_err(|it| it.cause)
+        withdraw(&fleet.app, Timestamp::default(), &names, Default::default())
+            .map_err(|it| it.cause)
     };
     let mut fleet = Fleet::new(JOBS);
     fleet.try_abandoning(&format!("{COPY} DROP TABLE jobs"), None, &["jobs"]).unwrap();
@@ -562,7 +563,7 @@ fn a_replace_keeps_a_column_that_its_trigger_might_not_fill_again() {
 fn a_withdrawn_release_without_the_triggers_leaves_a_gap() {
     let mut fleet = expanded();
     publish_unchecked(&mut fleet, "DROP TRIGGER set_cents");
-    fleet.app = withdraw(&fleet.app, Timestamp::default(), &[]).unwrap();
+    fleet.app = withdraw(&fleet.app, Timestamp::default(), &[], Default::default()).unwrap();
     assert!(fleet.refusal(&contract("price", "cents")).contains("version 3 had no trigger"));
 }
 

@@ -106,8 +106,10 @@ fn a_trigger_that_inherits_it_deletes_no_row_by_a_newer_key() {
         (
             String::new(),
             format!(
-                "ALTER TABLE quotes ADD key; CREATE UNIQUE INDEX one ON quotes(key); {}",
+                "ALTER TABLE quotes ADD key; CREATE UNIQUE INDEX one ON quotes(key); {0} {1}",
+                fill.replace("{}", "key"),
                 fill.replace("{}", "key")
+                    .replace("fill AFTER INSERT", "refill AFTER UPDATE OF title")
             ),
         ),
         (fill.replace("{}", "price"), "CREATE UNIQUE INDEX one ON quotes(price)".into()),
@@ -167,7 +169,8 @@ fn children_that_triggers_make_are_not_made_twice() {
         }
         let mut fleet = published(&[QUOTES.to_owned() + AUDIT, release]).unwrap();
         fleet.sql(1, "REPLACE INTO quotes(id, title) VALUES (1, '[1, 2]'), (1, '[3]'), (1, '[3]')");
-        assert_eq!(fleet.sql(2, "SELECT tag FROM tags"), "3", "{more} {has_twin}");
+        let tags = if has_twin { "3" } else { "1 2" };
+        assert_eq!(fleet.sql(2, "SELECT tag FROM tags"), tags, "{more} {has_twin}");
     }
 }
 
@@ -200,4 +203,218 @@ fn a_newer_trigger_neither_seeds_a_saved_row_again_nor_stops_the_clients_own() {
         "'Tap'"
     );
     assert_eq!(fleet.sql(2, "SELECT what, balance FROM log, wallets"), "'Pump'|50 'Tap'|50");
+}
+
+#[test]
+fn an_updates_trigger_computes_the_newer_column_and_leaves_the_clients_values() {
+    for head in ["UPDATE OF price ON quotes", "UPDATE ON quotes"] {
+        for body in [
+            "cents = new.price * 100, title = 'edited' WHERE id = new.id",
+            "cents = new.price * 100, title = new.price WHERE id = new.id",
+            "cents = new.price * 100 WHERE id = new.id; UPDATE quotes SET title = 'edited' WHERE id = new.id",
+        ] {
+            let release = format!(
+                "ALTER TABLE quotes ADD cents; CREATE TRIGGER a AFTER {head} BEGIN UPDATE quotes SET {body}; END"
+            );
+            let mut fleet = published(&[QUOTES, &release]).unwrap();
+            fleet.sql(1, "REPLACE INTO quotes VALUES (1, 'a', 'Pump', 5), (1, 'a', 'Tap', 6)");
+            assert_eq!(fleet.sql(2, "SELECT title, cents FROM quotes"), "'Tap'|600", "{release}");
+            fleet.sql(1, "UPDATE quotes SET price = 7");
+            assert_eq!(fleet.sql(2, "SELECT title <> 'Tap', cents FROM quotes"), "1|700");
+        }
+    }
+}
+
+#[test]
+fn no_form_of_it_deletes_newer_children() {
+    let inbox = "CREATE TABLE inbox(id, ref);
+        CREATE TRIGGER a AFTER INSERT ON inbox BEGIN REPLACE INTO quotes(id, ref) VALUES (new.id, new.ref); END;";
+    for action in ["CASCADE", "SET NULL"] {
+        for key in
+            ["id INTEGER PRIMARY KEY, ref UNIQUE)", "id PRIMARY KEY, ref UNIQUE) WITHOUT ROWID"]
+        {
+            let photos = format!("CREATE TABLE photos(of REFERENCES quotes ON DELETE {action})");
+            let mut fleet =
+                published(&[format!("CREATE TABLE quotes({key}; {inbox}"), photos]).unwrap();
+            fleet.sql(2, "INSERT INTO quotes VALUES (1, 'a'), (2, 'b')");
+            fleet.sql(2, "INSERT INTO photos VALUES (2)");
+            for (write, is_refused) in [
+                ("REPLACE INTO quotes VALUES (1, 'b')", true),
+                ("REPLACE INTO quotes VALUES (3, 'b') ON CONFLICT(id) DO NOTHING", true),
+                ("INSERT INTO inbox VALUES (3, 'b')", true),
+                (
+                    "REPLACE INTO quotes VALUES (3, 'b') ON CONFLICT(ref) DO UPDATE SET ref = 'b'",
+                    false,
+                ),
+                ("INSERT INTO inbox VALUES (2, 'c')", false),
+                ("REPLACE INTO quotes VALUES (2, 'a')", false),
+            ] {
+                let refusal = fleet.try_sql(1, write).err().map(|it| it.contains("use an upsert"));
+                assert_eq!(refusal, is_refused.then_some(true), "{write}");
+                assert_eq!(
+                    fleet.sql(2, "SELECT id FROM photos JOIN quotes ON id = of"),
+                    "2",
+                    "{write}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_trigger_that_replaces_a_row_and_fills_its_children_starts_afresh() {
+    let release = "CREATE TABLE cards(id INTEGER PRIMARY KEY); CREATE TABLE words(of REFERENCES cards ON DELETE CASCADE, word);
+        CREATE TRIGGER a AFTER UPDATE ON quotes BEGIN REPLACE INTO cards VALUES (new.id); INSERT INTO words VALUES (new.id, new.title); END;";
+    let mut fleet = published(&[QUOTES, release]).unwrap();
+    fleet.sql(1, "INSERT INTO quotes(id) VALUES (1)");
+    fleet.sql(1, "UPDATE quotes SET title = 'Pump'");
+    fleet.sql(1, "UPDATE quotes SET title = 'Tap'");
+    assert_eq!(fleet.sql(2, "SELECT word FROM words"), "'Tap'");
+}
+
+#[test]
+fn a_copy_without_the_unique_key_loses_the_old_row_or_the_write_fails() {
+    for (style, has_note) in (0..3).flat_map(|style| [(style, false), (style, true)]) {
+        let [expand, _] = table_copy(["quotes", "offers"], "price", style);
+        let expand =
+            expand.replace(" UNIQUE", "").replace(if has_note { "#" } else { ", note TEXT" }, "");
+        let mut fleet = published(&[QUOTES, &expand]).unwrap();
+        fleet
+            .sql(1, "REPLACE INTO quotes(id, ref, title) VALUES (1, 'a', 'Pump'), (1, 'a', 'Tap')");
+        let moved = fleet.try_sql(1, "REPLACE INTO quotes(ref, title) VALUES ('a', 'Tank')");
+        assert_eq!(moved.is_err(), has_note, "{moved:?}");
+        for table in ["quotes", "offers"] {
+            let rows = fleet.sql(2, &format!("SELECT id, title FROM {table}"));
+            assert_eq!(rows, if has_note { "1|'Tap'" } else { "2|'Tank'" });
+        }
+    }
+}
+
+#[test]
+fn rows_that_an_inserts_trigger_adds_are_not_added_again() {
+    let fill = "CREATE TABLE tags(of, tag);
+        CREATE TRIGGER a AFTER INSERT ON quotes BEGIN INSERT INTO tags SELECT new.id, value FROM json_each(new.title); END;";
+    let clear =
+        "CREATE TRIGGER b AFTER DELETE ON quotes BEGIN DELETE FROM tags WHERE of = old.id; END";
+    for release in [fill.to_owned(), fill.to_owned() + clear] {
+        let mut fleet = published(&[QUOTES, &release]).unwrap();
+        fleet.sql(1, "REPLACE INTO quotes(id, title) VALUES (1, '[1, 2]'), (1, '[3]'), (1, '[3]')");
+        assert_eq!(fleet.sql(2, "SELECT tag FROM tags"), "1 2");
+    }
+}
+
+#[test]
+fn a_newer_search_index_keeps_no_entry_of_the_replaced_row() {
+    let delete = "INSERT INTO search(search, rowid, body) VALUES ('delete', old.rowid, old.body);";
+    let insert = "INSERT INTO search(rowid, body) VALUES (new.rowid, new.body);";
+    for (key, rowid) in [
+        ("id TEXT PRIMARY KEY", ".rowid"),
+        ("id INTEGER PRIMARY KEY", ".id"),
+        ("id UNIQUE", ".rowid"),
+    ] {
+        let release = format!(
+            "CREATE VIRTUAL TABLE search USING fts5(body, content=notes);
+             CREATE TRIGGER a AFTER INSERT ON notes BEGIN {insert} END; CREATE TRIGGER b AFTER DELETE ON notes BEGIN {delete} END;
+             CREATE TRIGGER c AFTER UPDATE ON notes BEGIN {delete} {insert} END;"
+        );
+        let first = format!("CREATE TABLE notes({key}, ref UNIQUE, body)");
+        let mut fleet = published(&[first, release.replace(".rowid", rowid)]).unwrap();
+        for (id, word) in [(1, "'pump'"), (1, "'valve'"), (2, "'tap'")] {
+            fleet.sql(1, &format!("REPLACE INTO notes VALUES ({id}, 'a', {word})"));
+            assert_eq!(fleet.sql(2, "SELECT body FROM search('pump OR valve OR tap')"), word);
+            fleet.sql(2, "INSERT INTO search(search, rank) VALUES ('integrity-check', 1)");
+        }
+    }
+}
+
+#[test]
+fn a_save_leaves_newer_tables_and_columns_as_an_update_does_and_the_clients_own_as_an_insert_does()
+{
+    let own = "CREATE TABLE log(what); CREATE TABLE sums(n); INSERT INTO sums VALUES (0);
+        CREATE TRIGGER i AFTER INSERT ON quotes BEGIN INSERT INTO log VALUES ('insert'); END;
+        CREATE TRIGGER u AFTER UPDATE ON quotes BEGIN INSERT INTO log VALUES ('update'); END;";
+    let tables = "ALTER TABLE quotes ADD extra; ALTER TABLE sums ADD total DEFAULT 0;
+        CREATE TABLE more(id INTEGER PRIMARY KEY, of REFERENCES quotes ON DELETE CASCADE, title, note);";
+    let own_column = "UPDATE quotes SET extra = new.title WHERE id = new.id";
+    let child = "INSERT INTO more(of, title) SELECT new.id, new.title";
+    let [add, take] =
+        ["+ new", "- old"].map(|it| format!("UPDATE sums SET total = total {it}.price"));
+    let seen = "UPDATE sums SET n = n + 1";
+    for bodies in [
+        [own_column, "", ""],
+        ["", "UPDATE quotes SET extra = 'touched' WHERE id = new.id", ""],
+        ["", &format!("UPDATE quotes SET extra = 'touched' WHERE id = new.id; {child}"), ""],
+        [child, "", ""],
+        [
+            &format!("{child}; {seen}"),
+            &format!("UPDATE more SET title = new.title; {seen} + 9"),
+            "",
+        ],
+        [child, "UPDATE more SET title = new.title", "DELETE FROM more WHERE of = old.id"],
+        [&add, "", &take],
+        [&add, &format!("{add}; {take}"), &take],
+    ] {
+        let events =
+            ["INSERT", "UPDATE OF title, price", "DELETE"].into_iter().zip(bodies).zip(0..);
+        let triggers =
+            String::from_iter(events.filter(|it| !it.0.1.is_empty()).map(|((event, body), n)| {
+                format!("CREATE TRIGGER t{n} AFTER {event} ON quotes BEGIN {body}; END;")
+            }));
+        let mut fleet =
+            published(&[QUOTES.to_owned() + own, tables.to_owned() + &triggers]).unwrap();
+        fleet.sql(2, "INSERT INTO quotes(id, title, price) VALUES (1, 'Pump', 5)");
+        for write in
+            ["UPDATE quotes SET extra = 'mine'", "UPDATE more SET note = 'mine'", "DELETE FROM log"]
+        {
+            fleet.sql(2, write);
+        }
+        let unseen = |it: &mut Fleet| {
+            ["extra FROM quotes", "total FROM sums", "* FROM more"]
+                .map(|what| it.sql(2, &format!("SELECT {what}")))
+        };
+        let mut updated = fleet.fork();
+        updated.sql(1, "UPDATE quotes SET title = 'Tap', price = 7");
+        for recursive in ["OFF", "ON"] {
+            let mut saved = fleet.fork();
+            saved.connection.pragma_update(None, "recursive_triggers", recursive).unwrap();
+            saved.sql(1, "REPLACE INTO quotes(id, title, price) VALUES (1, 'Tap', 7)");
+            assert_eq!(unseen(&mut saved), unseen(&mut updated), "{recursive} {triggers}");
+            let count = if bodies[0].contains(seen) { 2 } else { 0 };
+            assert_eq!(
+                saved.sql(1, "SELECT what, n FROM log, sums"),
+                format!("'insert'|{count}"),
+                "{triggers}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_key_that_a_release_adds_or_changes_spares_the_children_that_the_client_sees() {
+    for had in ["", "REFERENCES quotes"] {
+        let mut fleet = published(&[
+            format!("{QUOTES} CREATE TABLE lines(of INT {had})"),
+            "ALTER TABLE lines ALTER COLUMN of TO of INT REFERENCES quotes ON DELETE CASCADE"
+                .into(),
+        ])
+        .unwrap();
+        fleet.sql(1, "INSERT INTO quotes(id) VALUES (1)");
+        fleet.sql(1, "INSERT INTO lines VALUES (1)");
+        fleet.sql(1, "REPLACE INTO quotes(id) VALUES (1)");
+        assert_eq!(fleet.sql(1, "SELECT of FROM lines"), "1");
+    }
+}
+
+#[test]
+fn a_write_that_ignores_conflicts_reaches_the_copy_or_fails() {
+    let [expand, _] = table_copy(["quotes", "offers"], "price", 0);
+    let mut fleet =
+        published(&[QUOTES, &expand.replace("price INTEGER", "price INTEGER CHECK (price > 0)")])
+            .unwrap();
+    fleet.sql(1, "INSERT OR IGNORE INTO quotes(id, price) VALUES (1, 5), (1, 6)");
+    for policy in ["IGNORE", "FAIL"] {
+        fleet.try_sql(1, &format!("INSERT OR {policy} INTO quotes(price) VALUES (0)")).unwrap_err();
+        fleet.try_sql(1, &format!("UPDATE OR {policy} quotes SET price = 0")).unwrap_err();
+    }
+    assert_eq!(fleet.sql(2, "SELECT quotes.price, offers.price FROM quotes, offers"), "5|5");
 }

@@ -8,7 +8,7 @@ use tidewater_schema::{App, Migration, publish, withdraw};
 
 impl Fleet {
     fn withdraw(&mut self) {
-        self.app = withdraw(&self.app, Timestamp::default(), &[]).unwrap();
+        self.app = withdraw(&self.app, Timestamp::default(), &[], Default::default()).unwrap();
     }
 
     fn pause(&mut self) {
@@ -221,7 +221,8 @@ fn a_withdrawal_gives_children_back_only_to_the_same_parents() {
         fleet.publish_abandoning(&file, "t");
         write.split(';').for_each(|sql| drop(fleet.sql(2, sql)));
         fleet.sql(2, "INSERT INTO c VALUES (1)");
-        fleet.app = withdraw(&fleet.app, Timestamp::default(), &["u".into()]).unwrap();
+        fleet.app =
+            withdraw(&fleet.app, Timestamp::default(), &["u".into()], Default::default()).unwrap();
         if !is_same {
             assert!(fleet.upgrade().expect_err(&file).cause.contains("other rows of the t"));
             fleet.connection.execute_batch("UPDATE c SET a = NULL").unwrap();
@@ -243,10 +244,11 @@ fn a_withdrawal_gives_children_to_an_edited_parent_once_that_is_mended_or_their_
         fleet.publish_abandoning(file, "t");
         fleet.sql(2, "UPDATE u SET name = 'N'");
         fleet.sql(2, "INSERT INTO c VALUES (1)");
-        let refusal = withdraw(&fleet.app, Timestamp::default(), &[]).unwrap_err().cause;
+        let refusal =
+            withdraw(&fleet.app, Timestamp::default(), &[], Default::default()).unwrap_err().cause;
         assert!(refusal.contains("unless you abandon c.a too"), "{refusal}");
         let names = ["u", if abandons_key { "c.a" } else { "u" }].map(String::from);
-        fleet.app = withdraw(&fleet.app, Timestamp::default(), &names).unwrap();
+        fleet.app = withdraw(&fleet.app, Timestamp::default(), &names, Default::default()).unwrap();
         assert_eq!(fleet.upgrade().is_ok(), abandons_key);
         fleet.connection.execute_batch("UPDATE t SET name = 'N'").unwrap();
         assert_eq!(fleet.sql(3, "SELECT name FROM c JOIN t ON id = a"), "'N'");

@@ -176,6 +176,7 @@ structures! {
             pub kind: u8 = "eTabType" @ 63;
             module_arguments: Field<Text> = "u.vtab.azArg" @ 72;
             connections: Address = "u.vtab.p" @ 80;
+            pub first_trigger: Option<Trigger> = "pTrigger" @ 88;
         }
         calls {
             pub default_or_formula(column: Column) -> Option<Expr> = "sqlite3ColumnExpr(it, column)";
@@ -239,12 +240,17 @@ structures! {
             pub first_child_column: i32 = "aCol[0].iFrom" @ 64;
             column_count: i32 = "nCol" @ 40;
         }
-        unsafe_calls { parent_column(place: i32) -> Option<Text> = "it->aCol[place].zCol"; }
+        unsafe_calls {
+            parent_column(place: i32) -> Option<Text> = "it->aCol[place].zCol";
+            child_column(place: i32) -> i32 = "it->aCol[place].iFrom";
+        }
     }
 
     Trigger = "Trigger" {
         fields {
             pub name: Option<Text> = "zName" @ 0;
+            pub table_name: Option<Text> = "table" @ 8;
+            pub event: u8 = "op" @ 16;
             pub columns: Option<IdList> = "pColumns" @ 32;
             pub next: Option<Trigger> = "pNext" @ 64;
         }
@@ -595,7 +601,7 @@ constants! {
         TK_MINUS = 108, TK_NE = 53, TK_NULL = 122, TK_OR = 43, TK_ORDER = 146, TK_PLUS = 107,
         TK_QNUMBER = 183, TK_REGISTER = 176, TK_REM = 111, TK_RSHIFT = 106, TK_SELECT = 139,
         TK_SLASH = 110, TK_SPACE = 184, TK_STAR = 109, TK_STRING = 118, TK_TRIGGER = 78,
-        TK_UMINUS = 174, TK_UPLUS = 173, TK_VECTOR = 177,
+        TK_DELETE = 129, TK_UMINUS = 174, TK_UPDATE = 130, TK_UPLUS = 173, TK_VECTOR = 177,
     }
     // Instructions.
     u8 {
@@ -610,7 +616,7 @@ constants! {
     }
     // What to do about a conflict.
     u8 {
-        OE_Abort = 2, OE_Default = 11, OE_Ignore = 4, OE_None = 0, OE_Replace = 5,
+        OE_Abort = 2, OE_Default = 11, OE_Fail = 3, OE_Ignore = 4, OE_None = 0, OE_Replace = 5,
         OE_Update = 6,
     }
     // Affinities.

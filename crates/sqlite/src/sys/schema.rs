@@ -98,6 +98,12 @@ impl ForeignKey {
         // SAFETY: the key has so many.
         (0..self.column_count()).map(move |place| unsafe { self.parent_column(place) })
     }
+
+    /// Their places in the child table.
+    pub fn child_columns(self) -> impl Iterator<Item = i32> {
+        // SAFETY: the key has so many.
+        (0..self.column_count()).map(move |place| unsafe { self.child_column(place) })
+    }
 }
 
 impl KeyInfo {

@@ -15,8 +15,11 @@ impl Pair {
     }
 
     fn withdraw(&mut self) {
-        let app =
-            self.home.engine.withdraw(&self.app, Timestamp::default(), &["t".into()]).unwrap();
+        let app = self
+            .home
+            .engine
+            .withdraw(&self.app, Timestamp::default(), &["t".into()], Default::default())
+            .unwrap();
         crate::images::assert_same_as_a_replay(&app);
         self.follow(&app);
     }
@@ -85,7 +88,8 @@ fn withdraw_retiring(schema: &str, rows: &str, file: &str, later: &str) -> bool 
     taker.read(Version(2), later);
     // A generated column is gone with the version that had it.
     if schema.contains(" AS ") {
-        let refusal = taker.home.engine.withdraw(&taker.app, Timestamp::default(), &[]);
+        let refusal =
+            taker.home.engine.withdraw(&taker.app, Timestamp::default(), &[], Default::default());
         assert!(refusal.is_err_and(|it| it.message.contains("it drops t.c and retires")));
         taker.assert_history_agrees();
         return false;
@@ -264,7 +268,12 @@ fn a_withdrawal_is_checked_and_logged_as_the_same_step_back_in_a_release() {
         });
         // Only another kind of key needs to retire the one version that kept the counter.
         if old.contains("AUTOINCREMENT") && !new.contains("INTEGER PRIMARY KEY") {
-            let refusal = withdrawn.home.engine.withdraw(&withdrawn.app, Timestamp::default(), &[]);
+            let refusal = withdrawn.home.engine.withdraw(
+                &withdrawn.app,
+                Timestamp::default(),
+                &[],
+                Default::default(),
+            );
             assert!(refusal.is_err_and(|it| it.message.contains("its counter is gone")));
             withdrawn.assert_history_agrees();
             continue;

@@ -1,0 +1,15 @@
+# A withdrawal drops clients' writes without asking
+
+- **Found by:** a review of 0.5.0's known limits, by a model
+- **How it showed:** A client wrote to a column that a release had added. `schema rollout --withdraw` took the column away, and only the past had the value.
+- **Cause:** Only a release that moved data needed `--abandon-writes`.
+- **Fix:** Each database's header notes the first release whose additions no client has written (`engine/src/upgrade/additions.rs`). Before it publishes a withdrawal, control asks
+  the homes, through the call for a dry run. A database counts if its header says that a client wrote, and a scan finds a value other than the default.
+  The withdrawal's plan lists what was not abandoned, so a home fails the upgrade of a database that the question missed. `PRAGMA abandon_writes` mends that.
+- **Tried and dropped:** These went no further than a design. Asking whenever a release adds something would make the option a habit. A scan alone takes every backfill for a client's write.
+  A fact in the group's log would cost each database memory, and would not survive a fork. Fencing writes while the homes are asked needs a second round, and ends with a change of leader.
+- **Cost:** A withdrawal waits for one more round of calls, and up to 6 s for a silent group. A write compares the columns that no client has written yet.
+  A database whose clients did write leaves the withdrawn version without a shortcut.
+- **Limits:** The header has one version and no columns, so a client's write to one addition makes the withdrawal ask for that release's backfilled ones too.
+  In a copy the fact is unknown, so any value counts when the homes are asked, and none fails the upgrade. Until an update is finalized, a withdrawal only asks.
+- **Tests:** `loss_withdrawal_drops_writes_to_a_new_column_unasked`, and `additions.rs` among the engine's tests.
