@@ -7,7 +7,7 @@ use std::{env, fs};
 
 include!("options.rs");
 
-const PATCHES: &str = "hooks limits guards loading versions journals damage earlier rowids stars records children stored upgrading clients picked conflicts replanning unlisted unnoticed estimates replacing";
+const PATCHES: &str = "hooks limits guards loading versions journals damage earlier rowids stars records children stored upgrading clients picked conflicts replanning unlisted unnoticed estimates replacing displaced";
 /// Patches for SQLite's own faults. Each names the commit that makes it needless.
 const FAULTS: &str = "c/faults";
 

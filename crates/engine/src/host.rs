@@ -3,6 +3,7 @@
 use crate::ahead::{self, Ahead};
 use crate::btree;
 use crate::capture::Capture;
+use crate::displaced::Displaced;
 use crate::draft::Draft;
 use crate::guard::Guard;
 use crate::halt::{Halt, STEPS_BETWEEN_LOOKS};
@@ -22,6 +23,7 @@ use tidewater_model::{Code, DbId, Position, Timestamp, limits};
 pub struct Host<'a> {
     pub draft: RefCell<Draft<'a>>,
     pub capture: RefCell<Capture>,
+    displaced: RefCell<Displaced>,
     pub guard: Guard,
     pub meter: Meter,
     pub ahead: Ahead,
@@ -65,6 +67,7 @@ impl<'a> Host<'a> {
         let host = Self {
             draft: Draft::new(context.pages, header).into(),
             capture: RefCell::default(),
+            displaced: RefCell::default(),
             guard,
             meter: Meter::new(context.budget, context.client.cloned()),
             ahead: Ahead::default(),
@@ -257,8 +260,10 @@ impl sqlite::Host for Host<'_> {
             return;
         }
         // If SQLite can't expand a `zeroblob` here, it frees the row and goes on to store it.
-        let captured =
-            self.meter.refusing_no_memory(|| self.capture.borrow_mut().row_changing(change));
+        let captured = self.meter.refusing_no_memory(|| {
+            self.displaced.borrow_mut().note(&self.capture.borrow(), change);
+            self.capture.borrow_mut().row_changing(change)
+        });
         // The hook can't fail a statement. The next check of progress does, or the commit.
         _ = match captured {
             Some(bytes) => {
@@ -270,6 +275,10 @@ impl sqlite::Host for Host<'_> {
                 Err(self.meter.stop(Code::Unavailable.error(message).into()))
             }
         };
+    }
+
+    fn displaced(&self) -> &RefCell<Displaced> {
+        &self.displaced
     }
 
     fn savepoint(&self, depth: usize) {

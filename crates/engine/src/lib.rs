@@ -16,6 +16,7 @@ mod context;
 mod copy;
 mod crashes;
 mod creation;
+mod displaced;
 mod draft;
 mod earlier_types;
 mod emptiness;

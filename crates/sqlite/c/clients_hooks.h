@@ -17,6 +17,11 @@ int twListedColumns(sqlite3*, const Table*);
 Table *twIndexedAsDeclared(Parse*, Table*);
 Index *twIndexAsDeclared(Parse*, const char*, Index*);
 
+/* What displaced.patch calls, in src/displaced.rs. */
+
+int twDisplacing(Parse*);
+void twDeleting(int);
+
 /* What unnoticed.patch calls, in src/unnoticed.rs. */
 
 _Bool twIsUnnoticed(sqlite3*, const Trigger*);

@@ -15,6 +15,7 @@ mod client_keys;
 pub mod clients;
 mod converted_rows;
 pub mod declared;
+pub mod displaced;
 pub mod estimates;
 mod keeping;
 pub mod limits;

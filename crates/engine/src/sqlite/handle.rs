@@ -1,7 +1,8 @@
 //! Opens a connection over the VFS, with every hook and every stateful function sent to the host.
 
 use super::{
-    File, functions, prepared, regexp, replacing_host, row_hook, savepoints, vfs, with_host,
+    File, displaced, functions, prepared, regexp, replacing_host, row_hook, savepoints, vfs,
+    with_host,
 };
 use crate::halt::STEPS_BETWEEN_LOOKS;
 use rusqlite::functions::{Context, FunctionFlags};
@@ -39,6 +40,7 @@ impl Handle {
             handle.replace_stateful_functions()?;
             functions::register(&handle)?;
             regexp::register(&handle)?;
+            displaced::register(&handle)?;
         }
         Ok(handle)
     }

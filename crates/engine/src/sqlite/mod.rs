@@ -6,6 +6,7 @@
 #![allow(unsafe_code)]
 
 mod blocks;
+mod displaced;
 mod functions;
 mod handle;
 mod heap;
@@ -25,11 +26,12 @@ pub use prepared::{Prepared, Row};
 pub use row_hook::RowChange;
 pub use savepoints::WATCH_SAVEPOINTS;
 
+use crate::displaced::Displaced;
 use crate::halt::Halt;
 use crate::{Page, ScratchFile};
 use rusqlite::hooks::{AuthContext, Authorization};
 use std::any::Any;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::ptr::NonNull;
 use tidewater_model::Timestamp;
@@ -75,6 +77,7 @@ pub trait Host {
     fn progress(&self, steps: u64) -> Result<(), Halt>;
 
     fn row_changing(&self, change: &RowChange<'_>);
+    fn displaced(&self) -> &RefCell<Displaced>;
     /// Depths count from zero, and include those that SQLite opens around single statements.
     fn savepoint(&self, depth: usize);
     /// `None` is the start of the transaction, which stays open.

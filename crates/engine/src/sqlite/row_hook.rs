@@ -36,6 +36,13 @@ impl RowChange<'_> {
         self.op == Op::Delete && unsafe { ffi::sqlite3_preupdate_blobwrite(self.db) } >= 0
     }
 
+    /// Whether this deletes a row that is [in a write's way](tidewater_sqlite::displaced).
+    pub fn is_displaced(&self) -> bool {
+        self.op == Op::Delete
+            && tidewater_sqlite::displaced::is_displaced()
+            && !self.is_blob_write()
+    }
+
     /// Whether this inserts a row whose rowid was left to SQLite.
     pub fn has_picked_rowid(&self) -> bool {
         // SAFETY: a `RowChange` exists only during the hook.
