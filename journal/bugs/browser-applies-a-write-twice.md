@@ -12,6 +12,9 @@ of an interactive transaction, are not redirected. `@tidewater/fetch` now takes 
 runs proves nothing, as the link may lose it.
 
 **Cost.** Such a write takes two more round trips, one of them the browser's check of the new URL, and its body is sent twice. Its reply is kept for a day.
-A script of the serverless driver that has a `BEGIN` or sets a pragma can't have a key, and may still be applied twice from a page.
+
+**Scripts.** At first, a script of the serverless driver that has a `BEGIN` or sets a pragma got no key, since none can cover a request that leaves a transaction open. Its text doesn't tell whether it will, as a failed statement leaves one open too.
+So any that may commit now gets a key, and if the home refuses it whole for that reason, the gateway sends it again without. Such a script runs twice. One that commits something and also leaves a transaction open can still be applied twice.
+`loss_browser_applies_a_script_of_the_serverless_driver_twice` shows the fix.
 
 **Tests.** The two `loss_browsers_write_is_applied_twice` in `tests/cases/clients`, and one in `repeats.test.js`.

@@ -219,14 +219,18 @@ impl Databases {
         tried: Option<Box<Tried>>,
     ) -> Result<Answer> {
         let second_try = rollback::on_empty_transaction(&request);
-        match (self.send(target, rights, forward, request, tried).await, second_try) {
-            (Err(error), Some(request)) if error.code == Code::Conflict => {
+        let keyless = once::without_key(&request).map(Box::new);
+        match (self.send(target, rights, forward, request, tried).await, second_try, keyless) {
+            (Err(error), _, Some(request)) if once::refuses_key(&error) => {
+                Box::pin(self.send(target, rights, forward, *request, None)).await
+            }
+            (Err(error), Some(request), _) if error.code == Code::Conflict => {
                 let mut answer =
                     Box::pin(self.send(target, rights, forward, request, None)).await?;
                 drop(answer.reply.results.remove(0));
                 Ok(answer)
             }
-            (answer, _) => answer,
+            (answer, ..) => answer,
         }
     }
 

@@ -3,6 +3,7 @@
 cases! {
     leak_encoded_workspace_name_reaches_another_database_in_a_transaction,
     loss_alembic_rebuild_of_a_table_with_a_long_name_deletes_its_children,
+    loss_browser_applies_a_script_of_the_serverless_driver_twice,
     loss_browsers_write_is_applied_twice_when_its_connection_breaks,
     loss_django_writes_vanish_after_autocommit_is_turned_on_in_a_transaction,
     loss_drizzles_copy_after_its_breakpoint_comment_stores_a_name,
