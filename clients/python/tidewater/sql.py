@@ -55,9 +55,9 @@ def kind_of(sql: str) -> Kind:
             return Kind.SAVEPOINT
         case "BEGIN":
             return Kind.BEGIN
-        case "COMMIT" | "END":
+        case "COMMIT" | "END" if _is_whole_ending(sql):
             return Kind.COMMIT
-        case "ROLLBACK" if "TO" not in words:
+        case "ROLLBACK" if _is_whole_ending(sql):
             return Kind.ROLLBACK
     return Kind.WRITE
 
@@ -84,6 +84,13 @@ def functions_in(sql: str) -> set[str]:
     """The names that an opening parenthesis follows."""
     pairs = itertools.pairwise(tokens(sql))
     return {name.lower().strip('"`[]') for name, after in pairs if after == "("}
+
+
+def _is_whole_ending(sql: str) -> bool:
+    """The server never sees such a statement as written, so any other form is left to it."""
+    first = itertools.dropwhile(";".__eq__, tokens(sql))
+    _, *rest = map(str.upper, itertools.takewhile(";".__ne__, first))
+    return not rest or (rest[0] == "TRANSACTION" and len(rest) <= 2 and "TO" not in rest)
 
 
 def _kind_after_with(words: Iterator[str]) -> Kind:

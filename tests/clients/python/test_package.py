@@ -214,6 +214,17 @@ def test_nothing_commits_after_a_transaction_is_lost_until_rollback(
     assert db.values() == ["again"]
 
 
+@pytest.mark.parametrize("mistyped", ["ROLLBACK SAVEPOINT a", "COMMIT a", "END SAVEPOINT a"])
+def test_a_mistyped_ending_ends_no_transaction(db: Database, mistyped: str) -> None:
+    connection = db.connect()
+    connection.execute(INSERT, ["kept"])
+    with pytest.raises(sqlite3.OperationalError, match="syntax"):
+        connection.execute(mistyped)
+    assert connection.in_transaction
+    connection.execute("COMMIT TRANSACTION;")
+    assert db.values() == ["kept"]
+
+
 def test_the_next_block_does_not_commit_one_whose_rollback_was_lost(db: Database) -> None:
     connection = db.connect()
     db.proxy.faults = [Fault("ROLLBACK", is_delivered=False, status=502)]
