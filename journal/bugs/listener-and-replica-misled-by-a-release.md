@@ -13,3 +13,7 @@
 **Cost.** Such a listener reloads once. A plain `sync()` that fails for a lasting cause gets `OUTCOME_UNKNOWN` too.
 
 **Tests.** `stop_replica_of_a_database_left_on_a_retired_version_never_syncs`, `wrong_listener_with_no_version_keeps_rows_across_a_release`, `wrong_replicas_write_commits_and_gets_a_code_that_means_not_applied`, and `live::databases` in the cluster's tests.
+
+**A name that came back later.** A tester of the fix dropped a column in one release and added its name in the next. The listener went on with the old values, since only the version before was compared. A release that gives out a name is now compared with all earlier versions. A cursor doesn't say when its listener began, so one that never knew the old column reloads too. `wrong_listener_keeps_a_dropped_columns_values_when_a_later_release_reuses_its_name` shows it.
+
+**Still open.** A plain rename and a new column's default end no stream. The manual's live board follows renames, and every release of both fault tests renames a column under listeners that name no version. To end those streams would take away what the tests check across releases. `wrong_listener_with_no_version_misses_a_new_columns_default` shows it.

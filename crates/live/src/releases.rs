@@ -35,7 +35,11 @@ impl Follower {
         if !transaction.has_version {
             for version in Box::pin(self.versions_before(record, before)).await.map(Version) {
                 let (_, schema) = Box::pin(self.schemas_at(version)).await?;
-                if let Some(what) = untold_change((version, &schema), stored) {
+                let what = match untold_change((version, &schema), stored) {
+                    None => Box::pin(self.reused_name((version, &schema), stored)).await?,
+                    what => what,
+                };
+                if let Some(what) = what {
                     return Err(reload(format_args!(
                         "the release in record {} {what}",
                         record.lsn
@@ -62,6 +66,43 @@ impl Follower {
             }
         }
         Ok(())
+    }
+
+    /// Finds a name that a release has given out, and that meant something else before an earlier one freed it.
+    /// A listener may still have what it was told under that name.
+    async fn reused_name(
+        &mut self,
+        (version, before): (Version, &Schema),
+        after: &Schema,
+    ) -> Result<Option<String>> {
+        let (mut tables, mut columns) = (Vec::new(), Vec::new());
+        for table in after.tables.iter().filter(|it| it.is_visible()) {
+            tables.extend(before.table_named(&table.name).is_none().then_some(table));
+            let Some(old) = before.table(table.id) else { continue };
+            let is_new = |it: &&Column| {
+                it.generated != Some(Generated::Virtual) && column_named(old, &it.name).is_none()
+            };
+            columns.extend(table.columns.iter().filter(is_new).map(|column| (table, column)));
+        }
+        if tables.is_empty() && columns.is_empty() {
+            return Ok(None);
+        }
+        for earlier in (1..version.0).rev().map(Version) {
+            let (_, schema) = self.schemas_at(earlier).await?;
+            let had_table =
+                |new: &&&Table| schema.table_named(&new.name).is_some_and(|it| it.id != new.id);
+            if let Some(table) = tables.iter().find(had_table) {
+                return Ok(Some(format!("gave the name {} to another table", table.name)));
+            }
+            let had_column = |(table, new): &&(&Table, &Column)| {
+                let namesake = schema.table(table.id).and_then(|it| column_named(it, &new.name));
+                namesake.is_some_and(|it| it.id != new.id)
+            };
+            if let Some((table, column)) = columns.iter().find(had_column) {
+                return Ok(Some(changed_column(table, column)));
+            }
+        }
+        Ok(None)
     }
 
     /// Those that the database may have had before an upgrade.
@@ -105,18 +146,25 @@ fn untold_change((version, before): (Version, &Schema), after: &Schema) -> Optio
             return Some(format!("gave {name} another primary key"));
         }
         let is_untold = |column: &&Column| {
-            let namesake = old.columns.iter().find(|it| it.name.eq_ignore_ascii_case(&column.name));
-            namesake.is_some_and(|it| it.id != column.id)
+            column_named(old, &column.name).is_some_and(|it| it.id != column.id)
                 || (is_back(column) && old.columns.iter().all(|it| it.id != column.id))
         };
         let mut sent = new.columns.iter().filter(|it| it.generated != Some(Generated::Virtual));
-        Some(format!("changed what the rows of {name} have under {}", sent.find(is_untold)?.name))
+        Some(changed_column(old, sent.find(is_untold)?))
     };
     let mut added = after.tables.iter().filter(|it| before.table(it.id).is_none());
     before.tables.iter().filter(|it| it.is_visible()).find_map(of_table).or_else(|| {
         let back = added.find(|it| it.is_visible() && it.columns.iter().any(is_back))?;
         Some(format!("brought back {}", back.name))
     })
+}
+
+fn column_named<'a>(table: &'a Table, name: &str) -> Option<&'a Column> {
+    table.columns.iter().find(|it| it.name.eq_ignore_ascii_case(name))
+}
+
+fn changed_column(table: &Table, column: &Column) -> String {
+    format!("changed what the rows of {} have under {}", table.name, column.name)
 }
 
 fn check_keys(
