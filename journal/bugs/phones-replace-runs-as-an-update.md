@@ -13,3 +13,5 @@
 **Cost.** A `REPLACE` now cascades to children, as it does at the home. Writes that need a trial run twice.
 
 **Tests.** `loss_phones_replace_during_a_conversion_leaves_both_columns_null`, `stop_conflict_clause_makes_a_triggers_replace_reject_phones_writes`, and `scenarios.test.js` and `own-rows.test.js`.
+
+The trial is gone since: see [how a write is judged now](users-replace-was-tried-and-not-judged.md).

@@ -13,3 +13,5 @@
 **Cost.** Such migrations need one more line. Rules that 0.5.0 has already moved or kept stay as they are, since phones rely on them.
 
 **Tests.** `leak_dropped_table_is_still_synced_to_a_user_who_names_the_older_version`, `leak_rebuild_moves_a_sync_rule_to_a_copy_of_its_owner_column`, and the unit tests in `sync_rules.rs`.
+
+**Rules that 0.5.0 had moved.** These stayed wrong after the update. Sync now looks through an app's releases for a rebuild that gave a rule's column name to another column, and refuses users' tokens until a release states that rule. A plain `RENAME` and a dropped table don't count, since 0.5.0 did there what its manual said. `a_rule_that_was_moved_unasked_holds_only_once_it_is_stated_again` shows it.

@@ -8,7 +8,7 @@ export interface Result {
   rows: Value[][];
 }
 
-/** One connection to SQLite 3.41 or later. The package makes one call at a time. */
+/** One connection to SQLite 3.42 or later. The package makes one call at a time. */
 export interface Driver {
   /** Runs a script. */
   exec(sql: string): Promise<unknown>;

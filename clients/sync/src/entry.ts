@@ -6,7 +6,7 @@ import { nameOf } from "./file.js";
 import type { Cell, Cells, Op, Table } from "./protocol.js";
 
 /** The tables that a transaction wrote, by their ids, as they were called at that time. */
-export type Names = Record<string, Pick<Table, "name" | "columns" | "key">>;
+export type Names = Record<string, Pick<Table, "name" | "columns" | "key" | "parent_keys">>;
 
 export interface Entry {
   version: number;
@@ -27,8 +27,8 @@ export interface Change {
 export function entryOf(version: number, tables: Table[], ops: Op[]): Entry {
   const written = new Set(ops.map((op) => op.table));
   const names: Names = {};
-  for (const { id, name, columns, key } of tables) {
-    if (written.has(id)) names[id] = { name, columns, key };
+  for (const { id, name, columns, key, parent_keys } of tables) {
+    if (written.has(id)) names[id] = { name, columns, key, parent_keys };
   }
   return { version, names, ops };
 }
@@ -48,7 +48,8 @@ export function changesOf({ names, ops }: Entry): Change[] {
 }
 
 /**
- * The keys that were made by transactions which did not take effect.
+ * The keys that were made by transactions which did not take effect: primary keys, and others to which
+ * foreign keys refer.
  *
  * The home may have another row under such a key. A later transaction that names the key means the
  * row that was never made, and must not land on that other row or become its child. The file has no
@@ -64,15 +65,23 @@ export class VoidKeys {
     for (const op of ops) {
       const [columns, set] = [names[op.table].key, setOf(op)];
       if (op.op === "delete" && op.displaced) met.add(String([op.table, op.key.map(likeness)]));
+      for (const others of names[op.table].parent_keys ?? []) {
+        // An update may give only a part of one.
+        const given = others.filter((it) => it in set).map((it) => set[it]);
+        if (given.length && !given.includes(null)) this.addKey(given.map(likeness));
+      }
       if (!columns.some((it) => it in set)) continue;
       const key = columns.map((it, n) =>
         likeness("key" in op && !(it in set) ? op.key[n] : set[it]),
       );
-      if (op.op === "insert" && met.has(String([op.table, key]))) continue;
-      const others = this.keys.get(key[0]);
-      if (others) others.push(key);
-      else this.keys.set(key[0], [key]);
+      if (op.op !== "insert" || !met.has(String([op.table, key]))) this.addKey(key);
     }
+  }
+
+  private addKey(key: string[]): void {
+    const others = this.keys.get(key[0]);
+    if (others) others.push(key);
+    else this.keys.set(key[0], [key]);
   }
 
   areNamedBy({ ops }: Entry): boolean {

@@ -58,8 +58,8 @@ export class File {
 
   static async open(driver: Driver): Promise<File> {
     const file = new File(driver);
-    await file.value("SELECT unhex('')").catch((cause) => {
-      throw new SyncError("OLD_SQLITE", "sync needs SQLite 3.41 or later", { cause });
+    await file.value("SELECT unhex(''), json_error_position('')").catch((cause) => {
+      throw new SyncError("OLD_SQLITE", "sync needs SQLite 3.42 or later", { cause });
     });
     await driver.exec("PRAGMA busy_timeout = 5000");
     const isNew = await file.isNew();
@@ -145,11 +145,13 @@ export class File {
     this.known = undefined;
   }
 
-  private async fields(): Promise<Record<string, string[]>> {
-    const sql = `SELECT s.name, x.name FROM sqlite_schema AS s, pragma_table_xinfo(s.name) AS x
+  private async fields(): Promise<Schema["fields"]> {
+    const sql = `SELECT s.name, x.name, x.type FROM sqlite_schema AS s, pragma_table_xinfo(s.name) AS x
       WHERE s.type IN ('table', 'view') ORDER BY s.name, x.cid`;
-    const fields: Record<string, string[]> = Object.create(null);
-    for (const [source, name] of await this.rows<string[]>(sql)) (fields[source] ??= []).push(name);
+    const fields: NonNullable<Schema["fields"]> = Object.create(null);
+    for (const [source, name, type] of await this.rows<string[]>(sql)) {
+      (fields[source] ??= []).push({ name, type });
+    }
     return fields;
   }
 

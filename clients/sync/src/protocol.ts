@@ -17,6 +17,8 @@ export interface Table {
   sql: string;
   columns: { id: number; name: string }[];
   key: number[];
+  /** The other sets of columns to which foreign keys refer. */
+  parent_keys?: number[][];
   key_is_rowid: boolean;
   read_only: string | null;
   indexes: string[];
@@ -36,7 +38,9 @@ export interface Schema {
   views: { name: string; sql: string }[];
   retyped?: Retyped[];
   /** The file adds these if any column is retyped: all columns of each table and view, in order. */
-  fields?: Record<string, string[]>;
+  fields?: Record<string, { name: string; type: string }[]>;
+  /** It also adds the unique keys that it has indexed by their retyped columns' converted values. */
+  convertedKeys?: { table: string; columns: string[] }[];
 }
 
 export interface End {

@@ -3,163 +3,214 @@
 // Such a column keeps '007' beside 7, which SQLite allows only if it declares no type. So each use of it
 // is converted here, except where the home takes the value as it was written: in results and as text.
 
-import { COMPOUNDS, GROUPING, Outline, type Span, set } from "./outline.js";
-import type { Retyped, Schema } from "./protocol.js";
+import { conversion, unconvertible, valueAs } from "./conversions.js";
+import { type Result, merged } from "./merging.js";
+import { type Compound, Outline, type Span, removesDuplicates } from "./outline.js";
+import type { Schema } from "./protocol.js";
 import { type Field, Scopes } from "./scopes.js";
-import { quote } from "./sql.js";
-
-const ON_TEXT = set("|| -> ->> LIKE GLOB REGEXP MATCH ESCAPE");
-/** The functions whose result may be an argument, untouched. */
-const PASSING = set("COALESCE IFNULL IIF IF LAG LEAD FIRST_VALUE LAST_VALUE NTH_VALUE");
-/** What may precede a parenthesis whose items are compared or calculated with. */
-const COMPARING = set("MIN MAX NULLIF SUM TOTAL AVG ABS SIGN ROUND IN");
-/** The words that may follow a whole value in a list. */
-const AFTER_ITEM = set(", ) ; FROM WHERE GROUP HAVING ORDER LIMIT RETURNING ON");
-const AFTER_TERM = set("ASC DESC NULLS COLLATE WINDOW");
+import { Uses } from "./uses.js";
 
 export interface Converted {
   sql: string;
+  /** Gives the values for its parameters, which may have been repeated or moved. */
+  arrange<T>(params: T[]): T[];
   /** Gives a result's name as the app's own text would have made it. */
   restore(name: string): string;
 }
 
+/** Until the text is complete, a `?` is written as its number between two of these. No statement has one. */
+const MARK = "\0";
+
 export function convertRetyped(schema: Schema, sql: string): Converted {
-  const edits = schema.retyped ? new Uses(schema, sql).edits() : [];
-  let [text, done] = ["", 0];
-  for (const { start, end, converted } of edits) {
-    text += sql.slice(done, start) + converted;
-    done = end;
+  const outline = schema.retyped && new Outline(sql);
+  // SQLite will say what is wrong with any other text.
+  if (!outline?.isWhole) return { sql, arrange: (it) => it, restore: (it) => it };
+  const rewriter = new Rewriter(schema, outline);
+  const text = rewriter.write([0, outline.tokens.length - 1]);
+  const order = text.split(MARK).flatMap((it, n) => (n % 2 ? Number(it) : []));
+  const isInOrder = order.every((it, n) => it === n);
+  if (!isInOrder && outline.tokens.some((it) => /^[?:@$]./.test(it.word))) {
+    throw unconvertible("a statement with two kinds of parameter", "use only ?");
   }
-  const restore = (name: string) =>
-    edits.reduce(
-      (it, edit) => it.split(edit.converted).join(sql.slice(edit.start, edit.end)),
-      name,
-    );
-  return { sql: text + sql.slice(done), restore };
+  const plain = (it: string) =>
+    it
+      .split(MARK)
+      .filter((_, n) => n % 2 === 0)
+      .join("?");
+  const edits = [...rewriter.edits].sort(([one], [other]) => other.length - one.length);
+  return {
+    sql: plain(text),
+    arrange: (params) =>
+      isInOrder || params.length !== new Set(order).size ? params : order.map((it) => params[it]),
+    restore: (name) => edits.reduce((it, [now, was]) => it.split(plain(now)).join(was), name),
+  };
 }
 
-/** SQL for the value as its type would store it. It has no affinity and no collation. */
-export function valueAs(type: Retyped["type"], name: string): string {
-  const number = `CAST(${name} AS NUMERIC)`;
-  const exact = `CAST(${number} AS ${type === "REAL" ? "REAL" : "INTEGER"})`;
-  return type === "TEXT"
-    ? `CASE WHEN typeof(${name}) IN ('integer', 'real') THEN CAST(${name} AS TEXT) ELSE ${name} END`
-    : `CASE WHEN ${number} <> +${name} THEN ${name} WHEN ${number} = ${exact} THEN ${exact} ELSE ${number} END`;
-}
+/** The text that takes the place of some tokens, and the last of those. */
+type Edit = [text: string, last: number];
 
-/**
- * A subquery has the affinity of its last SELECT, so it also converts what it is compared with. Where that
- * `meetsItsLike`, it is left out, and an index can serve.
- */
-function conversion({ type, collation }: Retyped, name: string, meetsItsLike: boolean): string {
-  const value = valueAs(type, name);
-  const typed = `(${meetsItsLike ? value : `SELECT ${value} UNION ALL SELECT CAST(0 AS ${type}) LIMIT 1`})`;
-  return /^binary$/i.test(collation) ? typed : `(${typed} COLLATE ${quote(collation)})`;
-}
-
-/** Finds the uses of retyped columns in one statement. */
-class Uses {
-  private readonly outline: Outline;
+class Rewriter {
+  readonly outline: Outline;
+  /** What each new piece of text has replaced. */
+  readonly edits = new Map<string, string>();
+  private readonly schema: Schema;
   private readonly scopes: Scopes;
+  private readonly uses: Uses;
+  /** The number of each `?`, by its place. */
+  private readonly parameters = new Map<number, number>();
 
-  constructor(schema: Schema, sql: string) {
-    this.outline = new Outline(sql);
-    this.scopes = new Scopes(schema, this.outline);
+  constructor(schema: Schema, outline: Outline) {
+    this.schema = schema;
+    this.outline = outline;
+    this.scopes = new Scopes(schema, outline);
+    this.uses = new Uses(outline, this.scopes);
+    for (const [at, { word }] of outline.tokens.entries()) {
+      if (word === "?") this.parameters.set(at, this.parameters.size);
+    }
   }
 
-  edits() {
-    const { outline } = this;
-    return outline.tokens.flatMap(({ word, end }, last) => {
-      const span = outline.columnAt(last) ?? (/^\d+$/.test(word) && ([last, last] as Span));
-      const field = span && this.converted(span);
-      if (!field || !field.retyped || !field.sql) return [];
-      const { start } = outline.tokens[span[0]];
-      const meetsItsLike = this.equatedWith(span)?.retyped?.type === field.retyped.type;
-      return [{ start, end, converted: conversion(field.retyped, field.sql, meetsItsLike) }];
+  write([first, last]: Span): string {
+    const { sql, tokens } = this.outline;
+    let [text, done] = ["", tokens[first].start];
+    for (let at = first; at <= last; at++) {
+      const edit = this.editAt(at);
+      if (!edit) continue;
+      if (!this.parameters.has(at)) this.edits.set(edit[0], this.outline.text([at, edit[1]]));
+      text += sql.slice(done, tokens[at].start) + edit[0];
+      [at, done] = [edit[1], tokens[edit[1]].end];
+    }
+    return text + sql.slice(done, tokens[last].end);
+  }
+
+  /** Each with both of its forms, and with stars spelled out. */
+  resultsOf(query: number): Result[] {
+    const { outline, scopes, uses } = this;
+    for (const { value } of outline.results(query)) this.checkIsKnown(value);
+    return scopes.resultsOf(query).map((it, place) => {
+      const isStarred = outline.word(it.value![1]) === "*";
+      const isKept = it.retyped && !uses.convertsResult(query, place);
+      const written = () => it.sql ?? this.write(it.value!);
+      const converted = it.retyped && it.sql ? conversion(it.retyped, it.sql) : undefined;
+      return {
+        ...it,
+        converted: converted ?? (isStarred ? it.sql! : this.compared(it.value!)),
+        written: isKept ? written() : undefined,
+      };
     });
   }
 
-  /** What a name or a number stands for, unless that is taken as it was written. */
-  private converted([first, last]: Span): Field | undefined {
-    const { outline, scopes } = this;
-    const [clause, query] = [outline.clause(first), outline.queries[first]];
-    // A compound query can be ordered only by its results as they are.
-    const isLaterPart = [1, 2].some((back) => COMPOUNDS.has(outline.word(query - back)));
-    if (clause === "ORDER" && isLaterPart) return undefined;
-    const isTerm =
-      /^(ORDER|GROUP)$/.test(clause) &&
-      first === last &&
-      /^(BY|,)$/.test(outline.word(first - 1)) &&
-      (this.endsItem(last) || AFTER_TERM.has(outline.word(last + 1)));
-    const name = outline.name(last);
-    if (name === undefined) {
-      return isTerm ? scopes.resultsOf(query)[Number(outline.word(last)) - 1] : undefined;
-    }
-    // Only here does a result's name come before a column's.
-    const result =
-      isTerm && clause === "ORDER" && scopes.resultsOf(query).find((it) => it.name === name);
-    const field = result || scopes.find([first, last]);
-    return field?.retyped && this.isConverted(first, last) ? field : undefined;
-  }
-
-  /** The other column, if a whole condition says just that the two are equal, as a join's does. */
-  private equatedWith([first, last]: Span): Field | undefined {
+  private editAt(at: number): Edit | undefined {
     const { outline } = this;
-    const right = outline.word(last + 1) === "=" && last + (outline.word(last + 3) === "." ? 4 : 2);
-    const other = outline.columnAt(right || (outline.word(first - 1) === "=" ? first - 2 : -1));
-    if (!other) return undefined;
-    const [start, end] = [Math.min(first, other[0]), Math.max(last, other[1])];
-    const isWhole =
-      /^(ON|WHERE|AND|\()$/.test(outline.word(start - 1)) &&
-      (this.endsItem(end) || /^(AND|JOIN|LEFT|INNER)$/.test(outline.word(end + 1)));
-    return isWhole ? this.scopes.find(other) : undefined;
+    const word = outline.word(at);
+    if (word === "?") return [MARK + this.parameters.get(at) + MARK, at];
+    if (word === "SELECT" || word === "VALUES") return this.ofQuery(at);
+    if (word === "USING") return this.ofUsing(at);
+    if (outline.word(at - 1) === ".") return undefined;
+    let last = at;
+    while (outline.word(last + 1) === ".") last += 2;
+    if (outline.word(last) === "*") return this.ofStar([at, last]);
+    const isValue = outline.columnAt(last) || (at === last && /^\d+$/.test(word));
+    const text = isValue && this.ofValue([at, last]);
+    return text ? [text, last] : undefined;
   }
 
-  private endsItem(last: number): boolean {
-    const next = this.outline.word(last + 1);
-    return !next || AFTER_ITEM.has(next) || COMPOUNDS.has(next);
+  private ofValue(span: Span): string | undefined {
+    const { outline, uses } = this;
+    const [first, last] = span;
+    const field = uses.meaningOf(span);
+    if (!field) return undefined;
+    const { retyped, sql, value } = field;
+    if (!sql) {
+      // It is the alias or the number of a result, which may pass a retyped column's values on.
+      if (!value || !uses.isConverted(first, last)) return undefined;
+      const compared = this.compared(value);
+      return compared === this.write(value) ? undefined : `(${compared})`;
+    }
+    const { within } = outline.tokens[first];
+    if (retyped && outline.word(within - 1) === "CONFLICT") {
+      return this.hasConvertedKey(retyped.source, within)
+        ? `(${valueAs(retyped.type, sql)})`
+        : undefined;
+    }
+    if (!retyped || !uses.isConverted(first, last)) return field.needsTable ? sql : undefined;
+    const collation = uses.hasItsCollation(span) ? retyped.collation : "BINARY";
+    const text = conversion(
+      { ...retyped, collation },
+      sql,
+      uses.equatedWith(span)?.retyped?.type === retyped.type,
+    );
+    const results =
+      outline.clause(first) === "SELECT" ? outline.results(outline.queries[first]) : [];
+    const needsName = results.some((it) => String(it.value) === String(span) && !it.alias);
+    return needsName ? `${text} AS ${field.label}` : text;
   }
 
-  /** Whether the home takes the value of these tokens by its type, and not as it was written. */
-  private isConverted(first: number, last: number): boolean {
+  /** A result, as a value that is compared. */
+  private compared(value: Span): string {
+    return this.uses.comparing(this.outline.queries[value[0]], () => this.write(value));
+  }
+
+  /** Whether an upsert's target, in these parentheses, has an index of converted values. */
+  private hasConvertedKey(table: string, open: number): boolean {
     const { outline } = this;
-    const word = (at: number) => outline.word(at);
-    const [before, after] = [word(first - 1), word(last + 1)];
-    const [clause, { within }] = [outline.clause(first), outline.tokens[first]];
-    if (ON_TEXT.has(before) || ON_TEXT.has(after === "NOT" ? word(last + 2) : after)) return false;
-    if (/^(FROM|JOIN|INTO|UPDATE|WITH|USING)$/.test(clause)) return false;
-    const isResult =
-      /^(SELECT|RETURNING)$/.test(clause) &&
-      /^(SELECT|RETURNING|DISTINCT|ALL|,)$/.test(before) &&
-      (this.endsItem(last) || outline.aliasAt(last + 1) !== undefined);
-    if (isResult) return this.isOperand(within);
-    if (/^(THEN|ELSE)$/.test(before) && /^(WHEN|ELSE|END)$/.test(after)) {
-      return this.isConverted(outline.edgeOfCase(first, -1), outline.edgeOfCase(last, 1));
-    }
-    if (clause === "SET") {
-      const isTarget = (at: number) => /^(SET|,)$/.test(word(at - 1));
-      const target = word(first - 2) === ")" ? this.openingOf(first - 2) : first - 2;
-      if (isTarget(first) || (before === "=" && isTarget(target) && this.endsItem(last)))
-        return false;
-    }
-    const isItem =
-      within >= 0 && !clause && /^[(,]$/.test(before) && /^([),]|AS|ORDER)$/.test(after);
-    if (!isItem) return true;
-    const [caller, close] = [word(within - 1), outline.after(within) - 1];
-    if (caller === "CAST") return !/CHAR|CLOB|TEXT|BLOB/.test(word(last + 2));
-    if (PASSING.has(caller)) return this.isConverted(within - 1, close);
-    if (/^["`[\w]/.test(caller) && !GROUPING.has(caller)) return COMPARING.has(caller);
-    return outline.clause(within) !== "VALUES" && this.isConverted(within, close);
+    const terms = outline.level(open + 1).filter((it) => /^[(,]$/.test(outline.word(it - 1)));
+    const wanted = String(terms.map((it) => outline.name(it)).sort());
+    const isWanted = (columns: string[]) =>
+      String(columns.map((it) => it.toUpperCase()).sort()) === wanted;
+    return !!this.schema.convertedKeys?.some((it) => it.table === table && isWanted(it.columns));
   }
 
-  private openingOf(close: number): number {
-    return this.outline.tokens.findIndex((it) => it.close === close);
+  private ofStar(star: Span): Edit | undefined {
+    const { outline, scopes, uses } = this;
+    const [first, query] = [star[0], outline.queries[star[0]]];
+    if (outline.clause(first) !== "SELECT") return undefined;
+    const own = [...scopes.resultsOf(query).entries()].filter(
+      ([, it]) => String(it.value) === String(star) && outline.word(it.value![1]) === "*",
+    );
+    const converts = ([place, it]: [number, Field]) =>
+      it.retyped && uses.convertsResult(query, place);
+    if (!own.some((it) => converts(it) || (it[1].needsTable && first === star[1])))
+      return undefined;
+    this.checkIsKnown(star);
+    const spell = ([place, it]: [number, Field]) =>
+      `${converts([place, it]) ? conversion(it.retyped!, it.sql!) : it.sql} AS ${it.label}`;
+    return [own.map(spell).join(", "), star[1]];
   }
 
-  /** Whether a subquery's results are compared or calculated with, and not read as a table. */
-  private isOperand(open: number): boolean {
-    const before = this.outline.word(open - 1);
-    if (open < 0 || /^(EXISTS|AS|MATERIALIZED)$/.test(before)) return false;
-    return before === "IN" || this.isConverted(open, this.outline.after(open) - 1);
+  private checkIsKnown(result: Span): void {
+    if (this.outline.word(result[1]) !== "*") return;
+    const isKnown = (fields: Field[]) => fields.length && fields.every((it) => it.name);
+    if (this.scopes.starred(result).every((it) => isKnown(it.fields))) return;
+    throw unconvertible("this query's *", "name its columns");
+  }
+
+  private ofUsing(at: number): Edit | undefined {
+    const tests = this.scopes.pairsOf(at)?.map((pair) => {
+      const areAlike = pair[0].retyped?.type === pair[1].retyped?.type;
+      const [left, right] = pair.map(({ retyped, sql }, n) => {
+        // The left one's collation decides.
+        const collation = n ? "BINARY" : (retyped?.collation ?? "");
+        return retyped ? conversion({ ...retyped, collation }, sql!, areAlike) : sql;
+      });
+      return `${left} = ${right}`;
+    });
+    return tests && [`ON ${tests.join(" AND ")}`, this.outline.after(at + 1) - 1];
+  }
+
+  private ofQuery(at: number): Edit | undefined {
+    const { outline, scopes, uses } = this;
+    const whole = outline.compoundAt(at);
+    if (outline.word(whole.within - 1) === "EXISTS" && whole.arms.length === 1) return undefined;
+    const keepsWritten = ({ arms }: Compound) =>
+      arms.some(({ span: [query] }) =>
+        scopes.resultsOf(query).some((it, n) => it.retyped && !uses.convertsResult(query, n)),
+      );
+    const isWhole = whole.arms.length > 1 && (removesDuplicates(whole) || whole.order.length > 0);
+    if (isWhole ? whole.arms[0].span[0] !== at : outline.word(at + 1) !== "DISTINCT")
+      return undefined;
+    const { span } = whole.arms.find((it) => it.span[0] === at) ?? whole.arms[0];
+    const alone = { within: whole.within, arms: [{ span }], order: [], last: span[1] };
+    const part = isWhole || whole.arms.length === 1 ? whole : alone;
+    return keepsWritten(part) ? [merged(this, part), part.last] : undefined;
   }
 }

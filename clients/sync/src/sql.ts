@@ -15,6 +15,7 @@ export interface Statement {
   kind: Kind;
   /** The verb of its write. A `WITH` that only reads has none. */
   verb?: "INSERT" | "UPDATE" | "DELETE";
+  /** An upsert never does. Its clause keeps rows that a `REPLACE` at the home would remove. */
   replaces: boolean;
   /** Those of SQLite's functions that it calls, and that tell of the connection's last writes. */
   asks: string[];
@@ -29,10 +30,12 @@ export function describe(sql: string): Statement {
   const isReplace = (n: number) => words[n] === "REPLACE" && words[n + 1] === "INTO";
   const at = words.findIndex((it, n) => /^(INSERT|UPDATE|DELETE)$/.test(it) || isReplace(n));
   const called = words.filter((_, n) => words[n + 1] === "(" && words[n + 2] === ")");
+  const isUpsert = words.some((it, n) => it === "ON" && words[n + 1] === "CONFLICT");
   return {
     kind: kindOf(sql, words),
     verb: isReplace(at) ? "INSERT" : (words[at] as Statement["verb"]),
-    replaces: isReplace(at) || (words[at + 1] === "OR" && words[at + 2] === "REPLACE"),
+    replaces:
+      !isUpsert && (isReplace(at) || (words[at + 1] === "OR" && words[at + 2] === "REPLACE")),
     asks: called.flatMap((it) => OF_CONNECTION.exec(it)?.[1].toLowerCase() ?? []),
   };
 }
@@ -79,6 +82,6 @@ function kindOf(sql: string, words: string[]): Kind {
   return "write";
 }
 
-function notOffline(message: string): SyncError {
+export function notOffline(message: string): SyncError {
   return new SyncError("NOT_SYNCABLE", message);
 }

@@ -1,9 +1,9 @@
 // Replaces the file's synced tables with those of a snapshot.
 
+import { valueAs } from "./conversions.js";
 import { breaksConstraint, messageOf } from "./errors.js";
 import type { File, LocalSchema } from "./file.js";
 import type { Schema } from "./protocol.js";
-import { valueAs } from "./retyped.js";
 import { quote } from "./sql.js";
 import { triggersOf } from "./triggers.js";
 
@@ -32,13 +32,10 @@ export async function beginSnapshot(file: File, schema: Schema): Promise<LocalSc
 
 /** Makes the indexes, triggers and views, once the rows are in place. */
 export async function endSnapshot(file: File, schema: LocalSchema): Promise<void> {
+  const convertedKeys = [];
   for (const table of schema.tables) {
-    for (const index of table.indexes) {
-      // The rows may break a unique index that a later version has dropped.
-      await file.driver.exec(index).catch((error) => {
-        if (!breaksConstraint(error)) throw error;
-      });
-    }
+    for (const index of table.indexes) await tryIndex(file, index);
+    convertedKeys.push(...(await convertKeys(file, schema, table.name)));
     // A join on a retyped column compares its converted values, which no other index has.
     for (const [n, { source, column, type, collation }] of (schema.retyped ?? []).entries()) {
       if (source !== table.name) continue;
@@ -60,5 +57,42 @@ export async function endSnapshot(file: File, schema: LocalSchema): Promise<void
     const drop = () => file.driver.exec(`DROP VIEW ${quote(name)}`);
     await file.driver.exec(`SELECT * FROM ${quote(name)} LIMIT 0`).catch(drop);
   }
-  await file.storeSchema(schema);
+  await file.storeSchema({ ...schema, convertedKeys });
+}
+
+/** The rows may break a unique index that a later version has dropped. Returns whether it was made. */
+function tryIndex(file: File, sql: string): Promise<boolean> {
+  return file.driver.exec(sql).then(
+    () => true,
+    (error) => {
+      if (breaksConstraint(error)) return false;
+      throw error;
+    },
+  );
+}
+
+/** Makes each unique key that has a retyped column take two spellings of a value for the same. */
+async function convertKeys(file: File, schema: Schema, table: string) {
+  const retyped = schema.retyped?.filter((it) => it.source === table) ?? [];
+  const made: NonNullable<Schema["convertedKeys"]> = [];
+  if (!retyped.length) return made;
+  const sql = `SELECT l.name, x.name, x.coll FROM pragma_index_list(?) AS l, pragma_index_xinfo(l.name) AS x
+    WHERE l."unique" AND NOT l.partial AND x.key ORDER BY x.seqno`;
+  const all = await file.rows<string[]>(sql, table);
+  const typeOf = (column: string) => retyped.find((it) => it.column === column)?.type;
+  for (const index of new Set(all.map(([name]) => name))) {
+    const parts = all.filter(([name]) => name === index);
+    const columns = parts.map(([, column]) => column);
+    // An expression has no name.
+    if (!columns.some(typeOf) || !columns.every(Boolean)) continue;
+    const terms = parts.map(([, column, collation]) => {
+      const [type, name] = [typeOf(column), quote(column)];
+      return `${type ? `(${valueAs(type, name)})` : name} COLLATE ${quote(collation)}`;
+    });
+    const name = quote(`_tidewater_retyped_${index}`);
+    if (await tryIndex(file, `CREATE UNIQUE INDEX ${name} ON ${quote(table)}(${terms})`)) {
+      made.push({ table, columns });
+    }
+  }
+  return made;
 }

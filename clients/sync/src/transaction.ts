@@ -105,7 +105,10 @@ export async function run(
 ): Promise<Result> {
   try {
     const converted = convertRetyped(schema, sql);
-    const { columns, rows } = await file.driver.all(converted.sql, params.map(checked));
+    const { columns, rows } = await file.driver.all(
+      converted.sql,
+      converted.arrange(params.map(checked)),
+    );
     return { columns: columns.map(converted.restore), rows };
   } catch (cause) {
     const [, refusal] = messageOf(cause).split(REFUSAL);

@@ -277,6 +277,30 @@ mod tests {
     }
 
     #[test]
+    fn a_rule_that_was_moved_unasked_holds_only_once_it_is_stated_again() {
+        let rebuild = "CREATE TABLE new(id TEXT PRIMARY KEY, rate REAL, tech TEXT, maker TEXT);
+            INSERT INTO new SELECT id, rate, coalesce(tech, ''), tech FROM jobs;
+            DROP TABLE jobs; ALTER TABLE new RENAME TO jobs;";
+        let holds = |later: &[&str]| {
+            let mut app = App::default();
+            for sql in [FIRST].iter().chain(later) {
+                let (sql, retire_before) = ((*sql).into(), Some(app.newest().next()));
+                let cluster_version = ClusterVersion(4);
+                let migration =
+                    Migration { sql, retire_before, cluster_version, ..Default::default() };
+                app.push(publish(&app, &migration).unwrap().into());
+            }
+            let rules = sync_rules(&app.version(app.newest()).unwrap()).unwrap();
+            rules.check_none_has_moved(&app, app.newest()).is_ok()
+        };
+        assert!(!holds(&[rebuild]));
+        assert!(!holds(&[rebuild, "PRAGMA sync = 'visits by job in jobs'"]));
+        assert!(holds(&[rebuild, "ALTER TABLE jobs RENAME TO t; PRAGMA sync = 't by tech'", ""]));
+        assert!(holds(&[&format!("{rebuild} PRAGMA sync = 'jobs by maker'")]));
+        assert!(holds(&["ALTER TABLE jobs RENAME tech TO maker; ALTER TABLE jobs ADD tech TEXT"]));
+    }
+
+    #[test]
     fn a_dropped_table_has_the_rule_that_its_release_states() {
         let rules_after = |second: &str, retire_before| {
             let mut app = App::default();

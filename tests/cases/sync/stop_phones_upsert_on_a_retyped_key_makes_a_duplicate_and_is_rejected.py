@@ -1,8 +1,7 @@
 """After a key goes from INT to TEXT, a phone's upsert or `INSERT OR IGNORE` misses each older row, makes a duplicate, and is rejected.
 
 Promise: Y5, Y8 and docs/sync.md ("your statements compare ... as the server does", "use an upsert"). `WHERE id = '1'` finds the row.
-Cause: `for_phone` in crates/sync/src/phones/definition.rs gives the key no type, so 1 and '1' are two keys in the file,
-and clients/sync/src/retyped.ts can't convert a conflict's target. With --control the key was always TEXT.
+journal/bugs/phone-compares-a-retyped-column-as-written.md has the cause. With --control the key was always TEXT.
 """
 
 from harness import cluster, finish

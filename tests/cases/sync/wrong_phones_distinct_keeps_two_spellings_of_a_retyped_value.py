@@ -1,7 +1,6 @@
 """On a phone, `SELECT DISTINCT` takes '007' and 7 in a retyped column for two values, and the home for one.
 
-The package converts such a column wherever a statement compares or sorts it. A result must stay as it
-was written, so `DISTINCT`, `UNION` and `USING` still see both spellings.
+journal/bugs/phone-compares-a-retyped-column-as-written.md has the cause.
 """
 
 from harness import cluster, finish

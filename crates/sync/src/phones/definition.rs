@@ -3,7 +3,7 @@
 //! `shown` is the table in the phone's version, and `stored` is the same table as the database keeps it.
 //! That is as the last version that had it declared it, if a later one has dropped it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Column, ObjectKind, Schema, Table};
 use tidewater_model::{ColumnId, TableId, Version};
@@ -130,14 +130,32 @@ pub fn other_keys(schema: &Schema, id: TableId) -> Vec<String> {
     all.filter(|sql| mentions(sql, "UNIQUE")).cloned().collect()
 }
 
-/// Whether one of the table's delete triggers may refuse the delete.
-pub fn guards_deletes(schema: &Schema, table: &Table) -> bool {
-    let mut triggers = schema.objects.iter().filter(|it| it.kind == ObjectKind::Trigger);
-    triggers.any(|it| {
-        target(&it.sql).eq_ignore_ascii_case(&table.name)
-            && mentions(&it.sql, "DELETE")
-            && mentions(&it.sql, "RAISE")
-    })
+/// The sets of a table's columns that the foreign keys of these tables name, other than its primary key.
+pub fn parent_keys<'a>(
+    parent: &Table,
+    tables: impl Iterator<Item = &'a Table>,
+) -> BTreeSet<BTreeSet<ColumnId>> {
+    let column =
+        |name: &String| parent.columns.iter().find(|it| it.name.eq_ignore_ascii_case(name));
+    let mut found = BTreeSet::new();
+    for child in tables {
+        let tokens = Tokens::new(&child.sql);
+        let names_it =
+            |at: &usize| tokens.is(*at, "REFERENCES") && tokens.names(at + 1, &parent.name);
+        for at in tokens.all().filter(names_it).filter(|at| tokens.is(at + 2, "(")) {
+            found.insert(
+                tokens.names_in(at + 2).iter().filter_map(column).map(|it| it.id).collect(),
+            );
+        }
+    }
+    found.remove(&BTreeSet::from_iter(parent.primary_key.iter().copied()));
+    found
+}
+
+/// The SQL of each of a table's triggers.
+pub fn triggers_on<'a>(schema: &'a Schema, table: &'a Table) -> impl Iterator<Item = &'a String> {
+    let triggers = schema.objects.iter().filter(|it| it.kind == ObjectKind::Trigger);
+    triggers.map(|it| &it.sql).filter(|sql| target(sql).eq_ignore_ascii_case(&table.name))
 }
 
 /// The `CREATE TABLE`, and an index for each of its `UNIQUE` constraints.

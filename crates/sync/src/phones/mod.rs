@@ -7,11 +7,13 @@
 mod changes;
 mod cursor;
 mod definition;
+mod displaced;
 mod holdings;
 mod lines;
 mod marks;
 mod ops;
 mod orphans;
+mod outdated;
 mod own_rows;
 mod owner;
 mod permits;
@@ -124,6 +126,8 @@ struct Shared {
     apps: Cache<(AppId, (Version, u64)), App>,
     /// By a digest of all that they are made from.
     schemas: Cache<[u8; 32], Arc<FileSchema>>,
+    /// The versions whose rules may be followed, each with the digest of its app.
+    sound_rules: Cache<(AppId, u64, Version), ()>,
 }
 
 impl Phones {
@@ -139,6 +143,7 @@ impl Phones {
             key_for_rows: blake3::derive_key("tidewater sync holdings", secret),
             apps: Cache::new(CACHED_APPS),
             schemas: Cache::new(CACHED_SCHEMAS),
+            sound_rules: Cache::new(CACHED_SCHEMAS),
         })))
     }
 

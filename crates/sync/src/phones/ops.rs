@@ -1,10 +1,10 @@
 //! Spells a pushed operation in SQL, under the names that its ids have in the version that runs it.
 
-use super::definition::{
-    guards_deletes, key_test, last_with, other_keys, read_only, resolves_conflicts,
-};
+use super::definition::{key_test, last_with, read_only, resolves_conflicts};
+use super::displaced::{Watch, at_risk};
 use super::marks::{Reason, Rejection};
-use super::owner::Ruling;
+use super::outdated::Replacing;
+use super::owner::{Ownership, Ruling};
 use super::permits::{Keys, Permit, Permits, not_shared};
 use super::schema::is_synced;
 use super::values::Sent;
@@ -61,44 +61,36 @@ pub struct Speller {
     /// The one that the database has, and the one that it may have by the time that they run.
     pub stored: [Version; 2],
     pub own: Arc<Schema>,
-    /// It is set if their own version is no longer served.
+    /// These are set if their own version is no longer served.
     pub later: Option<LaterReleases>,
+    pub retired: Option<Arc<AppVersion>>,
     /// For a user's token: the user, and the rules if the database has an app.
     pub user: Option<(Arc<str>, Option<Ruling>)>,
     /// The keys that have children in tables which the spoken version can't read.
     pub with_hidden_children: Keys,
     /// For each table that has been met, how it is written or why it can't be.
-    pub met: BTreeMap<TableId, Result<Admitted, Rejection>>,
+    pub met: BTreeMap<TableId, Result<Arc<Admitted>, Rejection>>,
 }
 
+#[derive(Default)]
 pub struct Spelled {
     pub permits: Vec<Permit>,
-    pub trial: Option<Trial>,
+    /// For a `REPLACE` that can't be carried out: this must hold before it, and says that no row has its key.
+    pub is_new: Option<Statement>,
+    pub watch: Option<Watch>,
     /// A displaced row has none. The write that follows removes it, and so fires no delete trigger.
     pub statement: Option<Statement>,
 }
 
-/// Finds out whether a write would meet a row that it may not replace, and is then rolled back.
-///
-/// To add `OR ABORT` to the write itself would also override the clauses in the table's triggers.
-pub struct Trial {
-    /// The last makes the write, with `OR IGNORE`.
-    pub statements: Vec<Statement>,
-    /// It holds after them if no row was in the way.
-    pub condition: Statement,
-    /// The key that an insert has. Its statements deal with that row themselves.
-    own_key: Option<Vec<Value>>,
-}
-
-#[derive(Clone)]
 pub struct Admitted {
     /// Finds a row by its key.
     test: String,
     resolves_conflicts: bool,
-    /// Whether an insert could meet a row with another key. It is found out only for a user's token.
-    has_other_keys: bool,
-    /// Whether a trigger could refuse a delete in a REPLACE's trial, and an update finds the same clashes.
-    tries_by_update: bool,
+    replacing: Replacing,
+    /// How to carry out a `REPLACE` that lacks some of the columns.
+    replacing_in_part: Replacing,
+    /// For a user's token, the tables in which a `REPLACE` could displace another user's row.
+    at_risk: Vec<(Table, Ownership)>,
 }
 
 impl Speller {
@@ -110,19 +102,13 @@ impl Speller {
             let columns = Vec::from_iter(it.set.keys().copied());
             let harm = later.map(|later| later.harm_to(it.table, &columns, it.op != Verb::Update));
             let harm = harm.transpose()?.flatten().map(|why| Reason::SchemaChanged.because(why));
-            let mut spelled = match harm.map_or_else(|| self.spell(it), Err) {
+            let mut spelled = match harm.map_or_else(|| self.spell(it, &displacing), Err) {
                 Ok(spelled) => spelled,
                 Err(why) => return Ok(Err(Rejection { op: Some(place), ..why })),
             };
-            if is_displaced {
-                displacing.extend(spelled.statement.take());
-            } else if let (deletes, Some(trial)) =
-                (std::mem::take(&mut displacing), &mut spelled.trial)
-            {
-                let others =
-                    deletes.into_iter().filter(|it| Some(&it.args) != trial.own_key.as_ref());
-                trial.statements =
-                    [others.collect(), std::mem::take(&mut trial.statements)].concat();
+            match is_displaced {
+                true => displacing.extend(spelled.statement.take().map(|it| it.args)),
+                false => displacing.clear(),
             }
             all.push(spelled);
         }
@@ -141,70 +127,71 @@ impl Speller {
         Ok(Ok(all))
     }
 
-    fn spell(&mut self, operation: &Operation) -> Result<Spelled, Rejection> {
+    /// `displacing` has the keys of the rows that it displaced on the phone.
+    fn spell(
+        &mut self,
+        operation: &Operation,
+        displacing: &[Vec<Value>],
+    ) -> Result<Spelled, Rejection> {
         let (spoken, own, id) = (self.spoken.clone(), self.own.clone(), operation.table);
         let table = spoken.iter().map(|it| &it.schema).chain([&*own]);
         let table = table.filter_map(|it| it.table(id)).find(|it| is_synced(it));
         let table =
             table.ok_or_else(|| Reason::SchemaChanged.because("its table no longer exists"))?;
         if !self.met.contains_key(&id) {
-            self.met.insert(id, self.admit(table));
+            self.met.insert(id, self.admit(table).map(Arc::new));
         }
-        let Admitted { test, resolves_conflicts, has_other_keys, tries_by_update } =
-            self.met[&id].clone()?;
+        let admitted = self.met[&id].clone()?;
         let (columns, values) = assigned(operation, table)?;
         check_form(operation, table)?;
-        let name = quote(&table.name);
+        let (name, test, verb) = (quote(&table.name), &admitted.test, operation.op);
         let key = Vec::from_iter(operation.key_in(table).into_iter().cloned());
-        let delete = || Statement::new(format!("DELETE FROM {name} WHERE {test}"), key.clone());
-        let update = |or: &str| {
-            let assignments = commas(columns.iter().map(|it| format!("{it} = ?")));
-            let sql = format!("UPDATE{or} {name} SET {assignments} WHERE {test}");
-            Statement::new(sql, [&values[..], &key].concat())
-        };
-        let write = |or: &str| match operation.op {
+        let is_in_part = verb == Verb::Insert
+            && columns.len() < table.columns.iter().filter(|it| it.generated.is_none()).count();
+        let replacing = if is_in_part { admitted.replacing_in_part } else { admitted.replacing };
+        let replacing = Some(replacing).filter(|_| operation.or_replace);
+        let or = if replacing == Some(Replacing::AsWritten) { " OR REPLACE" } else { "" };
+        let mut statement = match verb {
             Verb::Insert => {
                 let slots = commas(vec!["?"; columns.len()]);
                 let sql = format!("INSERT{or} INTO {name}({}) VALUES ({slots})", commas(&columns));
-                Statement::new(sql, values.clone())
+                Statement::new(sql, values)
             }
-            Verb::Update => update(or),
-            Verb::Delete => delete(),
+            Verb::Update => {
+                let assignments = commas(columns.iter().map(|it| format!("{it} = ?")));
+                let sql = format!("UPDATE{or} {name} SET {assignments} WHERE {test}");
+                Statement::new(sql, [&values[..], &key].concat())
+            }
+            Verb::Delete => Statement::new(format!("DELETE FROM {name} WHERE {test}"), key.clone()),
         };
-        let sets_all =
-            table.columns.iter().filter(|it| it.generated.is_none()).count() == columns.len();
-        let rules = self.user.as_ref().and_then(|it| it.1.as_ref());
-        let has_owners = rules.is_some_and(|it| it.has_owners(id));
-        let needs_trial = match (operation.op, operation.or_replace) {
-            (Verb::Delete, _) => false,
-            (_, false) => resolves_conflicts,
-            (Verb::Insert, true) => has_owners && has_other_keys,
-            (Verb::Update, true) => has_owners,
+        let is_missing = || {
+            Statement::new(format!("NOT EXISTS (SELECT 1 FROM {name} WHERE {test})"), key.clone())
         };
-        let trial = needs_trial.then(|| match operation.op {
-            Verb::Insert => Trial {
-                statements: match operation.or_replace {
-                    false => vec![write(" OR IGNORE")],
-                    // A REPLACE fires no delete trigger, so none may refuse its trial.
-                    true if tries_by_update && sets_all => {
-                        vec![write(" OR IGNORE"), update(" OR IGNORE")]
+        let mut spelled = Spelled::default();
+        match (verb, replacing) {
+            (Verb::Insert, Some(Replacing::ByUpdate)) => statement.sql += &upsert(table, &columns),
+            (Verb::Insert, Some(Replacing::NotAtAll)) => spelled.is_new = Some(is_missing()),
+            _ => {}
+        }
+        spelled.watch = match (verb, replacing) {
+            (Verb::Delete, _) => None,
+            (_, Some(Replacing::AsWritten)) => self.user.as_ref().and_then(|(user, _)| {
+                let keys = [std::slice::from_ref(&key), displacing].concat();
+                Watch::for_user(user, &admitted.at_risk, id, &keys)
+            }),
+            _ => admitted.resolves_conflicts.then(|| {
+                let (mut watch, missing) = (Watch::against_any(table), is_missing());
+                // A constraint may also say to skip the write.
+                watch.conditions.push(match verb {
+                    Verb::Update => {
+                        Statement { sql: format!("changes() = 1 OR {}", missing.sql), ..missing }
                     }
-                    true => vec![delete(), write(" OR IGNORE")],
-                },
-                condition: Statement::new("changes() = 1", Vec::new()),
-                own_key: Some(key.clone()),
-            },
-            _ => Trial {
-                statements: vec![write(" OR IGNORE")],
-                own_key: None,
-                condition: Statement::new(
-                    format!("changes() = 1 OR NOT EXISTS (SELECT 1 FROM {name} WHERE {test})"),
-                    key.clone(),
-                ),
-            },
-        });
-        let statement = Some(write(if operation.or_replace { " OR REPLACE" } else { "" }));
-        Ok(Spelled { permits: Vec::new(), trial, statement })
+                    _ => Statement::new("changes() = 1", Vec::new()),
+                });
+                watch
+            }),
+        };
+        Ok(Spelled { statement: Some(statement), ..spelled })
     }
 
     fn admit(&self, table: &Table) -> Result<Admitted, Rejection> {
@@ -214,24 +201,28 @@ impl Speller {
                 .map(|last| last_with(&self.app, [it.version, last.max(it.version)], table.id))
         });
         let keeping = Vec::from_iter(keeping.flatten());
-        let stored = keeping.iter().filter_map(|it| Some((&it.schema, it.schema.table(table.id)?)));
-        let mut forms = stored.clone().map(|it| it.1).chain([table]);
+        let mut forms = keeping.iter().filter_map(|it| it.schema.table(table.id)).chain([table]);
         if let Some(why) = forms.clone().find_map(|stored| read_only(table, stored)) {
             return Err(Reason::NotWritable.because(why));
         }
-        // The home keeps the key of a dropped column for as long as any live version has that.
+        let spoken = self.spoken.as_ref().filter(|_| table.id.belongs_to_app());
+        let replacing = match self.retired.as_ref().zip(spoken) {
+            Some((known, now)) => Replacing::since(&known.schema, &now.schema, table),
+            None => Replacing::AsWritten,
+        };
         let oldest = self.app.version(self.stored[0]).map_or(Version(1), |it| it.oldest_live);
-        let live = self.app.between(oldest, self.stored[1]).filter(|_| self.user.is_some());
-        let keys = Vec::from_iter(live.map(|it| other_keys(&it.schema, table.id)));
-        let keys = Vec::from_iter(keys.into_iter().skip_while(Vec::is_empty));
-        // Only inserts meet a key that a later version has dropped, so an update would not find its row.
-        let keeps_keys = !keys.is_empty() && keys.iter().all(|it| *it == keys[0]);
+        let rules = self.user.as_ref().and_then(|it| it.1.as_ref());
+        let at_risk = rules.zip(spoken).map(|(rules, spoken)| {
+            at_risk(table.id, rules, &spoken.schema, self.app.between(oldest, self.stored[1]))
+        });
         Ok(Admitted {
             test: key_test(table),
             resolves_conflicts: forms.any(resolves_conflicts),
-            has_other_keys: !keys.is_empty(),
-            tries_by_update: keeps_keys && { stored }
-                .any(|(schema, it)| guards_deletes(schema, it)),
+            replacing,
+            // Only the missing columns show that one of the database's own tables has changed.
+            replacing_in_part: spoken
+                .map_or_else(|| Replacing::sparing(&self.own, table), |_| replacing),
+            at_risk: at_risk.unwrap_or_default(),
         })
     }
 
@@ -251,6 +242,13 @@ fn are_displaced(ops: &[Operation]) -> Vec<bool> {
         }
     }
     found
+}
+
+/// The clause that has an insert of these columns update the row that has its key.
+fn upsert(table: &Table, columns: &[String]) -> String {
+    let key = table.columns.iter().filter(|it| table.primary_key.contains(&it.id));
+    let assignments = commas(columns.iter().map(|it| format!("{it} = excluded.{it}")));
+    format!(" ON CONFLICT ({}) DO UPDATE SET {assignments}", commas(key.map(|it| quote(&it.name))))
 }
 
 /// The quoted names of the columns that it writes, and their values.

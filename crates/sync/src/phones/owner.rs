@@ -1,5 +1,6 @@
 //! Finds one user's rows of a table in SQL, by a column that names the user or through parent rows.
 
+use super::Phones;
 use super::definition::{PrimaryKey, key_test};
 use serde::Serialize;
 use std::sync::Arc;
@@ -51,6 +52,18 @@ impl Ruling {
         let Some(table) = stored else { return true };
         OwnerStep::new(table, step.column.id).is_some_and(|it| it.affinity == step.affinity)
             && (!is_parent || PrimaryKey::of(table) == PrimaryKey::of(step.table))
+    }
+}
+
+impl Phones {
+    /// Fails if this version's rules could give a user's token the rows of others.
+    pub(super) fn check_rules(&self, app: &App, version: Version) -> tidewater_model::Result<()> {
+        let Some(last) = app.last() else { return Ok(()) };
+        let check = || match app.version(version) {
+            Some(ruling) => sync_rules(&ruling)?.check_none_has_moved(app, version),
+            None => Ok(()),
+        };
+        self.0.sound_rules.get_or_insert_with(&(last.app, last.digest, version), check)
     }
 }
 

@@ -4,7 +4,7 @@
 //! of two requests with the same transaction only one can decide it, and the other reads the outcome.
 
 use super::marks::{Marks, Reason, Rejection, Seq, Writer};
-use super::ops::{Operation, Spelled, Speller, Trial, Verb};
+use super::ops::{Operation, Spelled, Speller, Verb};
 use super::owner::Ruling;
 use super::permits::not_owned;
 use super::{Caller, Phones, check_count};
@@ -164,15 +164,23 @@ impl Phones {
             let probes =
                 permits.map(|it| it.or_at_start.clone().map(|it| batch.probe(required(it))));
             let mut probes = Vec::from_iter(probes).into_iter();
-            for (op, Spelled { permits, trial, statement }) in statements.into_iter().enumerate() {
+            for (op, Spelled { permits, is_new, watch, statement }) in
+                statements.into_iter().enumerate()
+            {
                 for (permit, probe) in permits.into_iter().zip(&mut probes) {
                     batch.add_unless(probe, required(permit.condition), Role::Permit(place, op));
                 }
-                if let Some(trial) = trial {
-                    batch.try_out(trial, place, op);
-                }
                 let Some(statement) = statement else { continue };
+                if let Some(is_new) = is_new {
+                    batch.add(required(is_new), Role::Outdated(place, op));
+                }
+                if let Some(watch) = &watch {
+                    batch.add(watch.start.clone(), Role::Watch);
+                }
                 batch.add(statement, Role::Write(place, Some(op)));
+                for condition in watch.into_iter().flat_map(|it| it.conditions) {
+                    batch.add(required(condition), Role::Clash(place, op));
+                }
                 match it.ops[op].op {
                     // Only a release that has just changed the table's key lets it meet more rows.
                     Verb::Delete => batch.add(bare(&requiring("changes() <= 1")), Role::Guard),
@@ -197,10 +205,14 @@ impl Phones {
             if is_served { version } else { app.first_standing(version.max(app.oldest_live())) };
         let stored = [standing.version, standing.newest.0];
         let ruling = app.version(spoken.max(standing.version)).filter(|_| caller.user.is_some());
+        if let Some(ruling) = &ruling {
+            self.check_rules(&app, ruling.version)?;
+        }
         let rules = ruling.map(|it| Ruling::of(&app, spoken, it)).transpose()?;
         let (spoken, user) = (app.version(spoken), caller.user.clone().map(|it| (it, rules)));
+        let retired = app.version(version).filter(|_| !is_served);
         let (with_hidden_children, met) = Default::default();
-        Ok(Speller { app, spoken, stored, own, later, user, with_hidden_children, met })
+        Ok(Speller { app, spoken, stored, own, later, retired, user, with_hidden_children, met })
     }
 }
 
@@ -238,8 +250,12 @@ enum Role {
     Count(usize, usize, Verb),
     /// That operation would write a row that is not the user's.
     Permit(usize, usize),
-    /// That operation has failed its trial.
-    Trial(usize, usize),
+    /// That operation has displaced a row that it may not, or a constraint has skipped it.
+    Clash(usize, usize),
+    /// That operation would replace a row which has more to it than its phone knew.
+    Outdated(usize, usize),
+    /// The home can't tell which rows a write displaces.
+    Watch,
 }
 
 /// Steps of which none runs after a failure.
@@ -276,14 +292,6 @@ impl Batch {
 
     fn probe(&mut self, statement: Statement) -> u32 {
         self.add_if(self.is_sound.clone(), statement, Role::Probe)
-    }
-
-    fn try_out(&mut self, Trial { statements, condition, .. }: Trial, place: usize, op: usize) {
-        self.add(bare("SAVEPOINT trial"), Role::Frame);
-        statements.into_iter().for_each(|it| self.add(it, Role::Write(place, Some(op))));
-        self.add(required(condition), Role::Trial(place, op));
-        self.add(bare("ROLLBACK TO trial"), Role::Frame);
-        self.add(bare("RELEASE trial"), Role::Frame);
     }
 
     fn begin(&mut self, marking: Vec<Statement>) {
@@ -363,10 +371,20 @@ fn judge(error: SqlError, role: Role) -> Result<Ran> {
             Reason::Constraint.because("a trigger at the home ignored the insert"),
         ),
         Role::Permit(place, op) if is_unmet => (place, Some(op), not_owned()),
-        Role::Trial(place, op) if is_unmet => {
+        Role::Clash(place, op) if is_unmet => {
             let why =
                 "another row has one of its unique keys, or a constraint or trigger refuses it";
             (place, Some(op), Reason::Constraint.because(why))
+        }
+        Role::Outdated(place, op) if is_unmet => {
+            let why = "its table is no longer as it was when this was written, so to replace the row \
+                       could take what others have added: update that row instead";
+            (place, Some(op), Reason::SchemaChanged.because(why))
+        }
+        Role::Watch if error.message.contains("no such function") => {
+            return Err(Code::Unavailable.error(
+                "the database's home takes this push only once it has been updated: push again later",
+            ));
         }
         Role::Write(place, op) if is_constraint => {
             (place, op, Reason::Constraint.because(error.message))

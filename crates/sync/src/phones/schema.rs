@@ -1,7 +1,9 @@
 //! The schema that a phone's file has: one version of the app, and the database's own tables.
 
 use super::Phones;
-use super::definition::{PrimaryKey, for_phone, has_key, key_test, last_with, read_only};
+use super::definition::{
+    PrimaryKey, for_phone, has_key, key_test, last_with, parent_keys, read_only,
+};
 use super::owner::{Ownership, Ruling, Share};
 use super::portable::{convert_retyped, forgive_added_formulas, requote_strings};
 use crate::as_shown;
@@ -10,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Column, ObjectKind, Schema, Table, is_sync_table};
 use tidewater_model::{Code, ColumnId, Result, TableId, Version};
-use tidewater_schema::sql::{quote, rowid_name, target};
+use tidewater_schema::sql::{mentions, quote, rowid_name, target};
 use tidewater_schema::{App, own_views_for, retyped_columns_in};
 use tidewater_transfer::is_sync_note;
 
@@ -53,6 +55,9 @@ impl Phones {
         (own, is_for_user): (&Schema, bool),
     ) -> Result<Arc<FileSchema>> {
         let asked = asked.unwrap_or(stored);
+        if is_for_user {
+            self.check_rules(app, stored.max(asked))?;
+        }
         let newest = app.last().map(|it| (it.app, it.digest));
         let inputs = postcard::to_stdvec(&(newest, asked, stored, own, is_for_user))
             .expect("a vector grows");
@@ -105,6 +110,8 @@ impl FileSchema {
         let (mut tables, mut described) = (BTreeMap::new(), Vec::new());
         let rules = newest.clone().filter(|_| is_for_user);
         let rules = rules.map(|it| Ruling::of(app, version, it)).transpose()?;
+        let children = shown.tables.iter().chain(&own.tables);
+        let children = Vec::from_iter(children.filter(|it| mentions(&it.sql, "REFERENCES")));
         for table in shown.tables.iter().chain(&own.tables).filter(|it| is_synced(it)) {
             let share = rules.as_ref().map_or(Ok(Share::Whole), |it| Share::of(it, &shown, table));
             let (owner, barred) = match share.map_err(|why| Code::Conflict.error(why))? {
@@ -132,7 +139,7 @@ impl FileSchema {
                 "id": table.id, "name": table.name, "sql": sql, "indexes": unique,
                 "columns": Vec::from_iter(columns), "read_only": barred.or(read_only(table, stored)),
                 "key_is_rowid": key == [ROWID] || PrimaryKey::of(table).is_rowid, "key": key,
-                "key_test": test,
+                "key_test": test, "parent_keys": parent_keys(table, children.iter().copied()),
             }));
             tables.insert(table.id, file);
         }

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { workspace } from "./workspace.js";
+import { failsWith, workspace } from "./workspace.js";
 
 /** @import { Workspace } from "./workspace.js" */
 
@@ -123,6 +123,144 @@ test("a retyped column may stand anywhere in a statement, and be named as a keyw
     `UPDATE n AS x SET "desc" = y.n FROM n y WHERE y.n > x.n AND y.n > 100 RETURNING id`,
   ]) {
     assert.deepEqual(await phone.rows(sql), await twin.office(sql), sql);
+  }
+});
+
+/** `cost` has been text in both tables, and `plain` always had a number. */
+async function twoSpellings() {
+  const home = await withTick(`CREATE TABLE jobs(id TEXT PRIMARY KEY, cost TEXT, kind TEXT);
+    CREATE TABLE bids(bid TEXT PRIMARY KEY, job TEXT, cost TEXT);
+    CREATE TABLE plain(id TEXT PRIMARY KEY, cost INT, note TEXT)`);
+  await home.office(`INSERT INTO jobs VALUES
+    ('a', '007', 'x'), ('b', '100', 'x'), ('c', '20', 'y'), ('d', NULL, 'y'), ('e', '007', 'y')`);
+  await home.office("INSERT INTO bids VALUES ('p', 'a', '7'), ('q', 'b', '0100'), ('r', 'c', '9')");
+  await home.office("INSERT INTO plain VALUES ('u', 7, '007'), ('v', 50, '8')");
+  const retype = (/** @type {string} */ it) => `ALTER TABLE ${it} ALTER COLUMN cost TO cost INT;`;
+  await home.publish(retype("jobs") + retype("bids"));
+  await home.office("INSERT INTO jobs VALUES ('f', 20, 'y'), ('g', 3, 'z')");
+  await upgrade(home);
+  return home;
+}
+
+test("a retyped column keeps its type behind aliases, subqueries and joins", async () => {
+  const passed = `coalesce(cost, 0) | (cost) | CASE WHEN id < 'f' THEN cost END | likely(cost)
+    | cost COLLATE NOCASE | (SELECT cost FROM bids WHERE job = jobs.id) | lag(cost) OVER (ORDER BY id)
+    | (SELECT ifnull(cost, 1) FROM bids WHERE job = jobs.id) | coalesce(cost, '5') | ceil(cost)`;
+  const uses = (/** @type {string} */ it) => [
+    `SELECT id, ${it} AS c FROM jobs ORDER BY c, id`,
+    `SELECT id, ${it} AS cost FROM jobs ORDER BY cost DESC, id`,
+    `SELECT id, ${it} FROM jobs ORDER BY 2, 1`,
+    `SELECT * FROM (SELECT id, ${it} AS c FROM jobs) WHERE c > 8 ORDER BY id`,
+    `WITH w(id, c) AS (SELECT id, ${it} FROM jobs) SELECT id, c FROM w ORDER BY c, id`,
+    `SELECT count(*) FROM (SELECT DISTINCT ${it} FROM jobs)`,
+    ...(it.includes("OVER") ? [] : [`SELECT id, ${it} c FROM jobs WHERE c > 8 ORDER BY id`]),
+    ...(it.includes("OVER") ? [] : [`SELECT count(*), (${it}) + 0 c FROM jobs GROUP BY c`]),
+  ];
+  const home = await twoSpellings();
+  await compare(home, 2, [
+    ...passed.split("|").flatMap(uses),
+    "SELECT bid FROM (jobs j JOIN bids b ON job = j.id) WHERE j.cost > 8 ORDER BY 1",
+    "SELECT bid FROM bids LEFT JOIN (jobs) ON job = id WHERE jobs.cost > 8 ORDER BY 1",
+    "SELECT jobs.id FROM (plain, jobs) WHERE jobs.cost = plain.cost ORDER BY 1",
+    "SELECT p.id FROM plain p JOIN (bids JOIN jobs ON bids.cost = jobs.cost) ON p.cost = jobs.cost",
+    ...["id, cost FROM plain", "id, note FROM plain", "'z', NULL", "bid, cost FROM bids"].flatMap(
+      (other) => [
+        `SELECT * FROM (SELECT ${other} UNION ALL SELECT id, cost FROM jobs) ORDER BY 2, 1`,
+        `SELECT id, cost FROM jobs UNION ALL SELECT ${other} ORDER BY cost DESC, 1 LIMIT 6`,
+      ],
+    ),
+    "SELECT * FROM (SELECT * FROM jobs UNION ALL SELECT bid, job, job FROM bids) WHERE cost > 8 ORDER BY 1",
+    `WITH RECURSIVE up(n) AS (SELECT 0 UNION SELECT cost FROM jobs, up WHERE cost > n)
+     SELECT n + 0 FROM up ORDER BY n`,
+  ]);
+  const phone = await home.syncedPhone({ version: 2 });
+  const sql = "SELECT id, ifnull(cost, ?) AS c FROM jobs WHERE id < ? ORDER BY c, id LIMIT ?";
+  assert.deepEqual(await phone.execute(sql, [10, "e", 3]), [
+    { id: "a", c: "007" },
+    { id: "d", c: 10 },
+    { id: "c", c: "20" },
+  ]);
+});
+
+test("DISTINCT, UNION and USING take two spellings for one value, or are refused", async () => {
+  const home = await twoSpellings();
+  await compare(home, 2, [
+    "SELECT DISTINCT cost FROM jobs WHERE id != 'f' ORDER BY cost",
+    "SELECT DISTINCT kind, cost c FROM jobs WHERE id != 'f' ORDER BY c DESC, jobs.kind LIMIT 3 OFFSET 1",
+    "SELECT DISTINCT cost FROM jobs WHERE id < 'd' ORDER BY -cost",
+    "SELECT DISTINCT cost, count(*) FROM jobs WHERE id != 'f' GROUP BY cost, kind ORDER BY 1",
+    "SELECT DISTINCT cost, count(*) OVER w FROM bids WINDOW w AS (ORDER BY cost) ORDER BY 1",
+    "SELECT DISTINCT * FROM jobs ORDER BY 2, 1",
+    "SELECT count(*) FROM (SELECT DISTINCT kind, cost FROM jobs)",
+    "SELECT count(*) FROM (SELECT DISTINCT cost FROM jobs UNION ALL SELECT DISTINCT cost FROM bids)",
+    ...["UNION", "INTERSECT", "EXCEPT"].flatMap((it) => [
+      `SELECT cost + 0 FROM (SELECT cost FROM jobs ${it} SELECT cost FROM bids) ORDER BY cost`,
+      `SELECT cost + 0 FROM (SELECT cost FROM plain ${it} SELECT cost FROM jobs) ORDER BY cost`,
+      `SELECT count(*) FROM (SELECT cost FROM jobs UNION ALL SELECT 9 ${it} SELECT cost FROM bids)`,
+    ]),
+    "SELECT cost FROM bids EXCEPT SELECT cost FROM plain ORDER BY 1",
+    "SELECT id, cost FROM jobs UNION SELECT bid, cost FROM bids ORDER BY cost, id",
+    "SELECT * FROM jobs JOIN bids USING (cost) ORDER BY id",
+    "SELECT j.id, cost, b.* FROM jobs j LEFT JOIN bids b USING (cost) WHERE cost > 5 ORDER BY cost, 1",
+    "SELECT cost, count(*) FROM plain JOIN jobs USING (cost) JOIN bids USING (cost) GROUP BY cost",
+    "SELECT * FROM jobs a JOIN jobs b USING (kind, cost) ORDER BY 1, 4",
+  ]);
+  const phone = await home.syncedPhone({ version: 2 });
+  const named = "SELECT DISTINCT cost, kind AS Kind, length(id) FROM jobs WHERE id = ? LIMIT ?";
+  assert.deepEqual(await phone.execute(named, ["a", 1]), [
+    { cost: "007", Kind: "x", "length(id)": 1 },
+  ]);
+  for (const sql of [
+    "SELECT * FROM jobs NATURAL JOIN bids",
+    "SELECT * FROM jobs FULL JOIN bids USING (cost)",
+    "SELECT group_concat(DISTINCT cost) FROM jobs",
+    "SELECT cost FROM jobs UNION VALUES (7)",
+    "SELECT cost FROM jobs UNION SELECT cost FROM bids UNION ALL SELECT 1",
+  ]) {
+    await failsWith(phone.execute(sql), "NOT_SYNCABLE");
+  }
+});
+
+test("a retyped column's collation counts only where a column's does", async () => {
+  const home = await withTick(
+    "CREATE TABLE t(id TEXT PRIMARY KEY, window INT COLLATE NOCASE, plain)",
+  );
+  await home.office("INSERT INTO t VALUES ('a', 'Ab', 'AB'), ('b', 'ab', 'ab'), ('c', 5, '5')");
+  await home.publish('ALTER TABLE t ALTER COLUMN "window" TO "window" TEXT COLLATE NOCASE');
+  const filters = `window = 'AB' | 'AB' = window | window = plain | plain = window | window > 40
+    | window = 'ab' COLLATE BINARY | window IS NOT lower('AB') COLLATE BINARY | ifnull(window, '') = 'AB'
+    | window = 'AB' AND id > '' COLLATE BINARY | CASE WHEN 1 THEN window END = 'ab' | plain || '' = window`;
+  const query = (/** @type {string} */ it) =>
+    `SELECT id, window 'w' FROM t WHERE ${it} ORDER BY w, id`;
+  await compare(home, 2, filters.split(" | ").map(query));
+});
+
+test("a write meets a retyped key under any spelling", async () => {
+  const make = async () => {
+    const home = await withTick(`CREATE TABLE t(id TEXT PRIMARY KEY, code TEXT, site TEXT, n INT,
+      UNIQUE (site, code))`);
+    await home.office("INSERT INTO t VALUES ('01', '007', 's', 0), ('02', '08', 's', 0)");
+    await home.publish(`CREATE TABLE u(id INT PRIMARY KEY, code INT, site TEXT, n INT, UNIQUE (site, code));
+      INSERT INTO u SELECT * FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t`);
+    await upgrade(home);
+    return home;
+  };
+  const [home, twin] = [await make(), await make()];
+  const phone = await home.syncedPhone({ version: 2 });
+  await assert.rejects(phone.execute("INSERT INTO t VALUES (1, 1, 's', 0)"), /UNIQUE/);
+  const rows = "SELECT quote(id), quote(code), n FROM t ORDER BY id";
+  for (const sql of [
+    "INSERT INTO t VALUES (1, 1, 's', 0) ON CONFLICT (id) DO UPDATE SET n = n + 1",
+    "INSERT INTO t VALUES (3, 7, 's', 0) ON CONFLICT (code, site) DO UPDATE SET n = n + 1",
+    "INSERT INTO t VALUES (4, 8, 's', 0) ON CONFLICT DO UPDATE SET n = n + 1",
+    "INSERT OR IGNORE INTO t VALUES (2, 2, 's', 9)",
+    "REPLACE INTO t VALUES (2, 9, 's', 5)",
+  ]) {
+    await Promise.all([phone.execute(sql), twin.office(sql)]);
+    assert.deepEqual(await phone.rows(rows), await twin.office(rows), sql);
+    await phone.sync();
+    assert.deepEqual(await home.office(rows), await twin.office(rows), sql);
+    assert.deepEqual(await phone.rows(rows), await twin.office(rows), sql);
   }
 });
 

@@ -270,11 +270,62 @@ for (const [drops, guards] of [
       assert.deepEqual(await rejections(ann), ["CONSTRAINT"], key);
     }
     assert.deepEqual(await w.office("SELECT code FROM jobs ORDER BY id", 1), [["A"], ["B"]]);
-    // With both, only a delete could find out that no other row is in the way.
     await ann.execute("REPLACE INTO jobs VALUES ('a', 'ann', 'C')");
-    assert.deepEqual(await rejections(ann), drops && guards ? ["CONSTRAINT"] : []);
+    assert.deepEqual(await rejections(ann), []);
   });
 }
+
+for (const kind of ["", "WITHOUT ROWID"]) {
+  test(`nor through triggers, which may still delete and replace by themselves ${kind}`, async () => {
+    const w = await workspace(`CREATE TABLE jobs (id TEXT PRIMARY KEY, tech TEXT, slot) ${kind};
+      CREATE TABLE claims (slot TEXT PRIMARY KEY, job TEXT) ${kind};
+      CREATE TABLE latest (id INTEGER PRIMARY KEY, tech TEXT);
+      CREATE TRIGGER claim AFTER INSERT ON jobs BEGIN
+        INSERT INTO claims VALUES (new.slot, new.id);
+        REPLACE INTO latest VALUES (1, new.tech);
+        DELETE FROM jobs WHERE slot = 'old' AND id != new.id;
+      END;
+      PRAGMA sync = 'jobs by tech'; PRAGMA sync = 'claims by job in jobs'; PRAGMA sync = 'latest by tech'`);
+    await w.office(
+      "INSERT INTO jobs VALUES ('a', 'ann', 'A'), ('b', 'bo', 'B'), ('o', 'bo', 'old')",
+    );
+    const ann = await phoneOf(w, "ann");
+    await ann.sync();
+    for (const [row, codes] of /** @type {[string, string[]][]} */ ([
+      ["'a', 'ann', 'B'", ["CONSTRAINT"]],
+      ["'n', 'ann', 'B'", ["CONSTRAINT"]],
+      ["'a', 'ann', 'A'", []],
+      ["'n', 'ann', 'A'", []],
+    ])) {
+      await ann.execute(`REPLACE INTO jobs VALUES (${row})`);
+      assert.deepEqual(await rejections(ann), codes, row);
+    }
+    assert.deepEqual(await w.office("SELECT slot || job FROM claims ORDER BY 1"), [
+      ["An"],
+      ["Bb"],
+      ["oldo"],
+    ]);
+    assert.deepEqual(await w.office("SELECT id FROM jobs ORDER BY 1"), [["a"], ["b"], ["n"]]);
+  });
+}
+
+test("a user's REPLACE takes the user's rows that aren't pulled yet, or whose parents come later", async () => {
+  const w = await workspace(`CREATE TABLE jobs (id TEXT PRIMARY KEY, tech TEXT);
+    CREATE TABLE visits (id TEXT PRIMARY KEY, job TEXT, slot UNIQUE);
+    CREATE TRIGGER keep BEFORE DELETE ON visits BEGIN SELECT RAISE(ABORT, 'never'); END;
+    PRAGMA sync = 'jobs by tech'; PRAGMA sync = 'visits by job in jobs'`);
+  await w.office("INSERT INTO jobs VALUES ('a', 'ann')");
+  const ann = await phoneOf(w, "ann");
+  await ann.sync();
+  await w.office("INSERT INTO visits VALUES ('unseen', 'a', 1)");
+  await ann.transaction(async (tx) => {
+    await tx.execute("REPLACE INTO visits VALUES ('v', 'later', 1), ('w', 'later', 2)");
+    await tx.execute("REPLACE INTO visits VALUES ('v', 'later', 2)");
+    await tx.execute("INSERT INTO jobs VALUES ('later', 'ann')");
+  });
+  assert.deepEqual(await rejections(ann), []);
+  assert.deepEqual(await w.office("SELECT * FROM visits"), [["v", "later", 2]]);
+});
 
 test("a user who gives a parent a key gains no children, in any version's tables", async () => {
   const children = (/** @type {string} */ name) =>

@@ -74,6 +74,33 @@ const CONFLICTS = {
     ],
     rejected: ["CONSTRAINT", ...Array(3).fill("DEPENDS_ON_REJECTED")],
   },
+  "a rejected row's children don't go to the row that has its other key": {
+    schema: `${T} CREATE UNIQUE INDEX i ON t(a, b);
+      CREATE TABLE c(id TEXT PRIMARY KEY, x, y, FOREIGN KEY (y, x) REFERENCES t(b, a));`,
+    seed: K,
+    steps: [
+      "UPDATE t SET a = 7",
+      "INSERT INTO t VALUES ('n', 8, 9)",
+      "INSERT INTO c VALUES ('of k', 7, 2)",
+      "INSERT INTO c VALUES ('of n', 8, 9)",
+      "INSERT INTO c VALUES ('of none', NULL, 9)",
+      office("INSERT INTO t VALUES ('o', 7, 2), ('p', 8, 9)"),
+    ],
+    query: "SELECT id FROM c",
+    rows: [["of none"]],
+    rejected: ["CONSTRAINT", "CONSTRAINT", "DEPENDS_ON_REJECTED", "DEPENDS_ON_REJECTED"],
+  },
+  "an upsert with OR REPLACE takes no row that the phone has not pulled": {
+    schema: UNIQUE,
+    seed: K,
+    steps: [
+      "REPLACE INTO t VALUES ('k', 3, 2) ON CONFLICT (id) DO UPDATE SET a = excluded.a",
+      "INSERT OR REPLACE INTO t VALUES ('m', 5, 6) ON CONFLICT (id) DO NOTHING",
+      office("INSERT INTO t VALUES ('m', 3, 4)"),
+    ],
+    rows: [...UNCHANGED, ["m", 3, 4]],
+    rejected: ["CONSTRAINT", "CONSTRAINT"],
+  },
   "an insert can't leave its integer key to SQLite, and a key that both picked is rejected": {
     schema: COUNTED,
     steps: [
@@ -552,3 +579,87 @@ for (const library of process.env.TIDEWATER_DRIVER ? [DRIVER] : Object.keys(DRIV
     });
   });
 }
+
+describe("a REPLACE takes nothing that its phone knew nothing of", { concurrency: 4 }, () => {
+  const child = (/** @type {string} */ name) =>
+    `CREATE TABLE ${name}(id TEXT PRIMARY KEY, t REFERENCES t ON DELETE CASCADE);`;
+  const [ADD, SAVE] = ["ALTER TABLE t ADD z DEFAULT 0;", "REPLACE INTO t VALUES ('k', 3, 6)"];
+  const SAVED = [["k", 3, 6, 9]];
+  /** @type {[string, string, string, string, string, unknown[][], string[]][]} */
+  const stories = [
+    ["a column", T, SAVE, ADD, "UPDATE t SET z = 9", SAVED, []],
+    [
+      "a child",
+      T,
+      SAVE,
+      child("c"),
+      "INSERT INTO c VALUES ('c', 'k')",
+      [["k", 3, 6, "c", "k"]],
+      [],
+    ],
+    [
+      "a key",
+      T,
+      SAVE,
+      "CREATE UNIQUE INDEX i ON t(a)",
+      "INSERT INTO t VALUES ('m', 3, 4)",
+      [...UNCHANGED, ["m", 3, 4]],
+      ["CONSTRAINT"],
+    ],
+    [
+      "a key, by an update",
+      T,
+      "UPDATE OR REPLACE t SET a = 3",
+      "CREATE UNIQUE INDEX i ON t(a)",
+      "INSERT INTO t VALUES ('m', 3, 4)",
+      [...UNCHANGED, ["m", 3, 4]],
+      ["CONSTRAINT"],
+    ],
+    [
+      "a column, beside a cascade",
+      T + child("old"),
+      SAVE,
+      ADD,
+      "UPDATE t SET z = 9",
+      [["k", 1, 2, 9]],
+      ["SCHEMA_CHANGED"],
+    ],
+    ["a column, in a new row", T + child("old"), SAVE, ADD, "DELETE FROM t", [["k", 3, 6, 0]], []],
+    [
+      "nothing",
+      UNIQUE,
+      SAVE,
+      "CREATE INDEX i ON t(b)",
+      "INSERT INTO t VALUES ('m', 3, 4)",
+      [["k", 3, 6]],
+      [],
+    ],
+  ];
+  for (const [name, schema, write, change, other, rows, rejected] of stories) {
+    test(`under a retired version: ${name}`, async () => {
+      const home = await workspace(schema);
+      await home.office(K);
+      const phone = await home.syncedPhone();
+      await phone.execute(write);
+      await home.publish(change, { retire_before: 2 });
+      await home.office(other);
+      await (rejected.length ? failsWith(phone.push(), "REJECTED") : phone.push());
+      const query = `SELECT * FROM t ${name === "a child" ? "JOIN c" : ""} ORDER BY 1`;
+      assert.deepEqual(await home.office(query), rows);
+      assert.deepEqual(
+        (await phone.rejected()).map((it) => it.code),
+        rejected,
+      );
+    });
+  }
+
+  test("in a database's own table", async () => {
+    const home = await workspace("CREATE TABLE other(id TEXT PRIMARY KEY)");
+    for (const sql of [T, K]) await home.office(sql);
+    const phone = await home.syncedPhone();
+    await phone.execute(SAVE);
+    for (const sql of [ADD, "UPDATE t SET z = 9"]) await home.office(sql);
+    await phone.sync();
+    assert.deepEqual(await home.office("SELECT * FROM t"), SAVED);
+  });
+});
