@@ -80,7 +80,7 @@ struct Growth {
 }
 
 impl Growth {
-    /// Whether calls keep coming faster than they start.
+    /// Whether calls keep coming faster than they end.
     fn is_lasting(&mut self, length: usize, now: Duration) -> bool {
         if now < self.looked + LOOK_EVERY {
             return false;
@@ -214,7 +214,9 @@ impl<T> SlowLine<T> {
     pub fn take_overdue(&mut self, now: Duration) -> Vec<T> {
         self.heavy_until.retain(|_, until| now < *until);
         self.newcomers.retain(|(_, came)| now < *came + NEWCOMER_FOR);
-        let is_overloaded = self.growth.is_lasting(self.length, now) || now < self.overload_ends;
+        // Those that run count too, or clients that each send again after a reply would seem to grow in number.
+        let in_all = self.length + self.counts.running.own() as usize;
+        let is_overloaded = self.growth.is_lasting(in_all, now) || now < self.overload_ends;
         let overdue = self.extract(|it| match is_overloaded && !it.is_holder {
             true => now > it.since + LONGEST_WAIT_IN_AN_OVERLOAD,
             false => now > it.since + LONGEST_WAIT,
