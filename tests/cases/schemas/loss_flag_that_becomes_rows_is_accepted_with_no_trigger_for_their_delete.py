@@ -3,10 +3,6 @@
 Promise: schema-changes.md: publishing refuses a release that "drops the original, and no triggers pass writes from
 the copy back to it" (V15, V17).
 
-Cause: `unreturned` in crates/schema/src/lens/unreturned.rs (`Write::Delete => with_table && ...`) and `missed_back`
-in publish/trial.rs check deletes only if the original's whole table goes. When a column becomes rows, a delete is how
-a newer client clears it.
-
 `--control` adds that trigger.
 """
 

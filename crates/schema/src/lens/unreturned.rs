@@ -1,8 +1,8 @@
 //! The newest clients' writes to a copy that no trigger passes back to its dropped original.
 
-use super::Stray;
 use super::former_rules::FormerRules;
 use super::kept_up::{captured, triggered};
+use super::{FormerTriggers, Stray};
 use crate::App;
 use crate::departures::{Departure, Place, column_at, has};
 use crate::effects::{Access, Write};
@@ -21,6 +21,16 @@ pub fn unreturned(app: &App, newest: &AppVersion, moves: &[Departure]) -> Result
     let entries = FormerRules::of(app, &storage, [newest; 2])?.entries(schemas);
     let tables = captured(&storage, schemas);
     let triggered = triggered(&entries, &newest.schema, &tables)?;
+    let formers = FormerTriggers::all(app, [newest; 2])?;
+    // Where older clients clear a value by deleting its row in the copy, newer ones do so too.
+    let is_cleared_by_delete = |from: Place, copy: Place| {
+        let mut forward = formers.iter().flat_map(FormerTriggers::linking);
+        forward.any(|it| {
+            it.fired_by == Write::Update
+                && it.reads.contains(&from)
+                && it.access.deletes.contains(&copy.0)
+        })
+    };
 
     let mut found = Vec::new();
     for &&Departure { from, with_table, ref heirs } in &moves {
@@ -31,7 +41,9 @@ pub fn unreturned(app: &App, newest: &AppVersion, moves: &[Departure]) -> Result
                 let matters = match write {
                     Write::Insert => true,
                     Write::Update => !is_key && !table.primary_key.contains(&column.id),
-                    Write::Delete => with_table && heirs[place].has_rows,
+                    Write::Delete => {
+                        heirs[place].has_rows && (with_table || is_cleared_by_delete(from, *place))
+                    }
                 };
                 let by = || triggered.by(table, write, |id| id == column.id).unwrap_or_default();
                 (matters && !table.shadow).then(|| (*place, by()))

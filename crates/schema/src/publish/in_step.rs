@@ -2,6 +2,7 @@
 //! there to pass on an older client's writes. [`super::successors`] refuses one that has no such triggers.
 
 mod corrections;
+mod parents;
 
 pub use corrections::check_corrections;
 
@@ -101,6 +102,7 @@ impl<'a> Release<'a> {
 
         let mut faults = self.ended(client, &copies)?;
         faults.extend(self.one_way(client, &now, &earlier)?);
+        faults.extend(parents::faults(app, [previous, newest], client)?);
         if faults.is_empty() {
             copies.extend(old.into_iter().filter(|it| self.bears_on(it)));
             faults.extend(self.missed_in_trials(client, newest, &new, false)?);

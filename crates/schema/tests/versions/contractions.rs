@@ -224,3 +224,49 @@ fn an_import_fills_the_part_that_makes_the_originals_rows_first() {
         assert_eq!(fleet.app.imported_last().unwrap(), ["users", "bios"]);
     }
 }
+
+#[test]
+fn dropping_a_child_table_that_restricts_deletes_needs_consent() {
+    for (key, is_refused) in [
+        ("NOT NULL REFERENCES quotes ON DELETE RESTRICT", true),
+        ("REFERENCES quotes ON DELETE RESTRICT", true),
+        ("REFERENCES quotes ON DELETE CASCADE", false),
+        ("REFERENCES invoices ON DELETE RESTRICT", false),
+    ] {
+        let first = format!("{QUOTES} CREATE TABLE invoices(id INTEGER PRIMARY KEY, of {key})");
+        let [mut plain, mut retiring] = [(); 2].map(|()| Fleet::new(&first));
+        retiring.try_publish("DROP TABLE invoices", Some(2)).unwrap();
+        let refusal = plain.try_publish("DROP TABLE invoices", None).err();
+        let asks = refusal.map(|it| it.cause.contains("--abandon-writes invoices"));
+        assert_eq!(asks, is_refused.then_some(true), "{key}");
+        if is_refused {
+            plain.publish_abandoning("DROP TABLE invoices", "invoices");
+        }
+        plain.publish("CREATE TABLE later(a); DROP TABLE later");
+    }
+}
+
+#[test]
+fn a_copy_may_not_keep_the_rows_that_a_cascade_takes_from_its_original() {
+    for (old, new, is_refused) in [
+        ("CASCADE", "SET NULL", true),
+        ("CASCADE", "CASCADE", false),
+        ("RESTRICT", "RESTRICT", false),
+        ("SET NULL", "SET NULL", false),
+    ] {
+        let key = |sql: &str, action| {
+            sql.replace(
+                "price INTEGER",
+                &format!("price INTEGER REFERENCES prices ON DELETE {action}"),
+            )
+        };
+        let first = "CREATE TABLE prices(id INTEGER PRIMARY KEY);".to_owned() + &key(QUOTES, old);
+        let [expand, contract] = table_copy(["quotes", "offers"], "price", 0);
+        let refusal = published(&[first, key(&expand, new), contract]).err();
+        assert_eq!(
+            refusal.map(|it| it.contains("stay in the copy")),
+            is_refused.then_some(true),
+            "{old}, {new}"
+        );
+    }
+}

@@ -227,9 +227,16 @@ fn a_column_may_move_into_a_child_table() {
          CREATE TRIGGER a AFTER INSERT ON quotes {forward} CREATE TRIGGER b AFTER UPDATE OF title ON quotes {forward}
          CREATE TRIGGER c AFTER INSERT ON titles {back} CREATE TRIGGER d AFTER UPDATE ON titles {back}"
     );
-    let contract = "DROP TRIGGER a; DROP TRIGGER b; DROP TRIGGER c; DROP TRIGGER d; ALTER TABLE quotes DROP title";
-    let mut fleet = published(&[QUOTES, &expand, contract]).unwrap();
+    let contract =
+        "DROP TRIGGER a; DROP TRIGGER b; DROP TRIGGER c; DROP TRIGGER d; DROP TRIGGER IF EXISTS e;
+        ALTER TABLE quotes DROP title";
+    let refusal = published(&[QUOTES, &expand, contract]).err().unwrap();
+    assert!(refusal.contains("newer clients' deletes of titles"), "{refusal}");
+    let clear = "CREATE TRIGGER e AFTER DELETE ON titles BEGIN UPDATE quotes SET title = NULL WHERE id = old.of; END";
+    let mut fleet = published(&[QUOTES, &(expand + clear), contract]).unwrap();
     fleet.sql(1, "INSERT INTO quotes(id) VALUES (1)");
     fleet.sql(3, "INSERT INTO titles VALUES (1, 'Pump')");
     assert_eq!(fleet.sql(1, "SELECT title FROM quotes"), "'Pump'");
+    fleet.sql(3, "DELETE FROM titles");
+    assert_eq!(fleet.sql(1, "SELECT title FROM quotes"), "NULL");
 }

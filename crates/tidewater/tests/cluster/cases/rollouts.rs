@@ -1,7 +1,8 @@
 //! The cases in `tests/cases/rollouts`.
 
 cases! {
-    loss_delete_of_a_parent_takes_a_dropped_tables_rows_that_forbade_it fails with "invoices are []",
+    loss_delete_of_a_parent_takes_a_dropped_tables_rows_that_forbade_it,
+    loss_delete_of_a_parent_takes_a_dropped_tables_rows_whose_key_has_no_action fails with "invoices are []",
     loss_withdrawal_drops_writes_to_a_new_column_unasked fails with "withdrawn unasked",
     loss_djangos_rename_of_a_model_strands_older_clients_links,
     loss_mend_that_meets_a_retry_runs_on_upgraded_rows,

@@ -169,7 +169,7 @@ cases! {
     wrong_rebuild_for_another_column_drops_converting_triggers_unannounced,
     wrong_withdrawal_gives_a_seeded_parents_children_to_a_row_of_the_workspace,
     loss_import_leaves_moved_tables_and_lookups_empty,
-    loss_flag_that_becomes_rows_is_accepted_with_no_trigger_for_their_delete fails with "the roles are [['admin']]",
+    loss_flag_that_becomes_rows_is_accepted_with_no_trigger_for_their_delete,
     loss_replace_under_a_new_id_deletes_the_children_of_a_tables_copy fails with "its photos are now []",
     promise_locked_apps_retype_hides_the_forbidden_values_that_it_computes fails with "has these other values: [[1998.9",
     wrong_older_clients_replace_corrupts_a_newer_search_index_that_goes_by_rowid fails with "fts5: missing row",
