@@ -21,6 +21,7 @@ cases! {
     wrong_import_leaves_a_moved_tables_search_index_pointing_at_other_rows,
     wrong_newer_client_fires_a_dropped_trigger_that_changes_only_the_original,
     wrong_running_total_that_is_converted_counts_older_clients_writes_twice,
+    wrong_newest_clients_replace_leaves_older_clients_a_value_that_moved_to_a_child fails with "and the newest []",
     loss_insert_into_retyped_table_turns_integers_into_reals,
     loss_late_upgrade_takes_newer_rows_for_future_ones,
     loss_old_clients_alter_of_own_table_rewrites_the_apps_triggers,
