@@ -12,9 +12,13 @@ const TAG: &str = "PART ";
 
 /// Whether planning failed for two expressions of one name.
 pub fn is_clash(message: &str) -> bool {
-    ["duplicate unqualified field name", "require unique expression names"]
-        .iter()
-        .any(|it| message.contains(it))
+    [
+        "duplicate unqualified field name",
+        "require unique expression names",
+        "which would be ambiguous",
+    ]
+    .iter()
+    .any(|it| message.contains(it))
 }
 
 /// Equal parts get equal tags, so a selected expression is still found among the keys.

@@ -97,13 +97,23 @@ impl Operands<'_> {
             && values.iter().all(|it| is_number(it) || it.as_literal().is_some())
     }
 
+    /// DataFusion would cast the quoted number to an integer, and fail.
+    fn are_integers_and_quoted_fractions(self, values: &[&Expr]) -> bool {
+        let mut texts = values.iter().filter_map(|it| it.as_literal()?.try_as_str()?);
+        texts.any(|it| it.trim_ascii().parse::<i64>().is_err())
+            && values.iter().any(|it| self.type_of(it).is_integer())
+            && self.are_numbers_and_quoted(values)
+    }
+
     /// As in SQLite, the first operand that is a column picks the collation.
     pub fn key_to_compare(self, values: &[&Expr]) -> Option<Function> {
         let first_column = values.iter().find(|value| column_in(value).is_some());
+        let has_quoted_fraction = self.are_integers_and_quoted_fractions(values);
         let values: Vec<_> = values.iter().flat_map(|value| branches(value)).collect();
         let types: Vec<_> = values.iter().map(|value| self.type_of(value)).collect();
         let is_wide = |of| values.iter().zip(&types).any(|(it, has)| *has == of && !is_small(it));
         let converts = values.iter().filter(|value| self.is_unconverted(value)).count() > 0
+            || has_quoted_fraction
             || (types.iter().any(DataType::is_string)
                 && types.iter().any(DataType::is_numeric)
                 && values.iter().any(|value| self.scope.of(value).is_stored));

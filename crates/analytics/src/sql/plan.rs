@@ -296,7 +296,8 @@ impl Planner {
         let plan = checked(plan)?;
         dialect::check_recursion(&plan)?;
         let has_spellings = mixed::take_spellings(&mut parameters);
-        let plan = plan.with_param_values(parameters)?;
+        let Transformed { data: plan, transformed: numbers_rows, .. } =
+            subqueries::limits_as_filters(plan.with_param_values(parameters)?)?;
         let mut plan = mixed::compare_by_keys(plan, &|scan| {
             LakeTable::of(scan).map_or(Ok(Vec::new()), |table| table.declared().map_err(from_lake))
         })?;
@@ -312,7 +313,7 @@ impl Planner {
         }
         let mut plan = checked(repeatable::guard_filtered(checked(plan)?)?)?;
         if self.uses.is_some() {
-            plan = repeatable::inherit_order(plan, self.parallel)?;
+            plan = repeatable::inherit_order(plan, self.parallel || numbers_rows)?;
         }
         let mut plan = checked(subqueries::as_joins(plan)?)?;
         let with_twins = |scan: &TableScan| {

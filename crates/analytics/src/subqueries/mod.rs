@@ -6,11 +6,13 @@
 
 mod domain;
 mod identity;
+mod limits;
 mod only_row;
 mod outer;
 mod rows;
 
 pub use identity::function;
+pub use limits::limits_as_filters;
 pub use only_row::SEVERAL_ROWS;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};

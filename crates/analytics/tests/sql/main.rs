@@ -15,6 +15,7 @@ mod mixed;
 mod pruning;
 mod refusals;
 mod repeatable;
+mod subqueries;
 mod tables;
 
 use lab::{Analyst, Lab};
