@@ -29,11 +29,16 @@ None of the other options was built, so their costs are from reasoning.
 ## Ending it
 
 An allocator may not unwind, and a null pointer aborts the process. So a run can end only between two steps of its operators.
-While an ended run still has its memory, query threads that allocate are held back and finish their steps one at a time.
-The node then needs room for one step, and not for one on each core. A thread waits at most 2 s for one allocation, as it may have a lock.
+While an ended run still has its memory, no query begins a step, and threads that allocate finish their steps one at a time.
+The node then needs room for one step, and not for one on each core. A thread waits at most 10 s for one allocation, and 0.1 s for a small one, as it may have a lock.
+
+The first version only held threads back, and ended one run at a time. With 24 scans at once on 22 cores, the node still reached 1,646 MiB of its 1,384:
+the others' steps went on in turn, and the task that had to drop the ended run stood in the queue behind them. It now reaches 1,059.
 
 **What that leaves.** One step that allocates more than the margin still passes the limit. So the known large steps are bounded too:
 batches by bytes, lists by group a few at a time, and functions' results by a claim.
+A probe found two more, which each passed 3.5 GB with a budget of 256 MiB: a `CUBE` of eight columns, and a join that repeats a value of 70 KB in every row.
+Both now get smaller batches. They also showed that the brake must stay on for as long as an ended run is within a step.
 
 ## After the end
 

@@ -10,7 +10,9 @@ Found by a tester of 0.5.0, a model.
 | --- | --- | --- |
 | `count(DISTINCT text)` by group | Each group began with a table for 512 values, and didn't report it | A set that starts empty (`repeatable/distinct.rs`) |
 | `string_agg`, `array_agg` and `percentile_disc` by group | All groups' states were made at once, each with two blocks of 16 KiB | 128 groups at a time, which are then compacted (`repeatable/groups.rs`) |
-| Large values | Batches had 8,192 rows of any width | A scan that finds over 32 MiB in one batch's rows starts the query again with fewer (`tables/widths.rs`) |
+| Large values | Batches had 8,192 rows of any width | A scan, a join or a function that finds over 32 MiB in one batch's rows starts the query again with fewer (`tables/widths.rs`) |
+| A `CUBE` of many columns | Each batch is grouped for every set before memory is reserved | The more sets, the smaller the batches |
+| A mixed column as a key or in `max`, or `count(DISTINCT (a, b))`, which got `TOO_LARGE` | DataFusion's accumulators for structs report far more than they hold, even after a spill | The same two accumulators |
 | Many queries of a view | Each partition has a thread with SQLite's cache, which nothing counted | They take turns, as joins do |
 | Text that is split | An array counted as 0 bytes | Its items count |
 | History after many added columns | A batch's updates for all releases were made at once | They are made as they are read |

@@ -13,12 +13,12 @@ use crate::optimizer::{interruptibly, let_loops_spill, loop_too_large};
 use crate::runs::{Ending, Run, RunState, until_uncrowded};
 use crate::spread::suits_workers;
 use crate::sql::Planned;
-use crate::tables::{SMALL_BATCH_ROWS, compacted_away, fitting_batch_rows};
+use crate::tables::{LEAST_BATCH_ROWS, SMALL_BATCH_ROWS, compacted_away, fitting_batch_rows};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
 use datafusion::common::DataFusionError;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan};
 use datafusion::physical_plan::{ExecutionPlan, displayable, execute_stream};
 use futures::{FutureExt, StreamExt};
 use std::sync::Arc;
@@ -41,6 +41,8 @@ const RESPREADS: usize = 2;
 pub const FRUGAL_MERGE_BYTES: usize = 1 << 20;
 /// The batches of a query whose joins or functions make rows too wide even for small ones.
 const TINY_BATCH_ROWS: usize = 64;
+/// A batch is grouped once for each grouping set before any memory is reserved. That makes about this many rows at most.
+const GROUPED_ROWS: usize = 16_384;
 
 pub async fn produce(
     node: &Shared,
@@ -62,6 +64,9 @@ pub async fn produce(
         reruns: 0,
         respreads: 0,
     };
+    if let rows @ ..=SMALL_BATCH_ROWS = GROUPED_ROWS / grouping_sets(&planned.plan) {
+        producer.set_batch_rows(rows.max(LEAST_BATCH_ROWS));
+    }
     while let Some(failure) = producer.run().await? {
         producer.mend(failure).await?;
         metrics::counter!("tidewater_query_reruns_total").increment(1);
@@ -101,6 +106,7 @@ impl<'a> Producer<'a> {
             self.grant = self.wait_aside(self.node.admission.admit(held_bytes(&local))).await?;
         }
         let run = Arc::new(Run::start(&self.node.memory));
+        run.set_batch_rows(self.session.config().batch_size());
         let spread = match self.node.workers.as_ref().filter(|_| self.may_spread) {
             Some(workers) => workers.spread(&local, &self.session, &run).await,
             None => None,
@@ -197,6 +203,8 @@ impl<'a> Producer<'a> {
             }
         } else if is_unreserved && batch_rows > TINY_BATCH_ROWS {
             self.set_batch_rows(TINY_BATCH_ROWS);
+        } else if batch_rows == LEAST_BATCH_ROWS {
+            self.set_batch_rows(1);
         } else {
             return Err(error);
         }
@@ -304,6 +312,18 @@ fn crowded() -> Error {
 
 fn unread() -> Error {
     Code::BadRequest.error("the query was ended, as nobody read its rows")
+}
+
+/// The most that any aggregate of the plan has.
+fn grouping_sets(plan: &LogicalPlan) -> usize {
+    let keys = if let LogicalPlan::Aggregate(it) = plan { &it.group_expr[..] } else { &[] };
+    let own = match keys {
+        [Expr::GroupingSet(GroupingSet::Cube(keys))] => 2usize.saturating_pow(keys.len() as u32),
+        [Expr::GroupingSet(GroupingSet::Rollup(keys))] => keys.len() + 1,
+        [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => sets.len(),
+        _ => 1,
+    };
+    plan.inputs().into_iter().map(grouping_sets).fold(own.max(1), usize::max)
 }
 
 fn has_join(plan: &LogicalPlan) -> bool {

@@ -3,6 +3,8 @@
 use super::time::interval::Span;
 use super::types::{FREE_NUMERIC, FREE_SCALE, Type};
 use crate::memory::{Growing, text_refused};
+use crate::runs::current_batch_rows;
+use crate::tables::{MOST_BATCH_BYTES, check_width};
 use bigdecimal::{BigDecimal, RoundingMode};
 use datafusion::arrow::array::*;
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
@@ -55,8 +57,14 @@ impl Batch {
         let values = (0..self.rows).map(|row| match failure.is_none().then(|| each(row))? {
             Ok(value) if value.as_ref().map_or(0, T::bytes) == 0 => value,
             Ok(value) => {
+                let was_small = bytes <= MOST_BATCH_BYTES;
                 bytes += value.as_ref().map_or(0, T::bytes);
-                if bytes > MAX_BATCH_BYTES {
+                if was_small
+                    && bytes > MOST_BATCH_BYTES
+                    && let Err(error) = check_width(row + 1, bytes, current_batch_rows())
+                {
+                    failure = Some(Err(error));
+                } else if bytes > MAX_BATCH_BYTES {
                     failure = Some(Err(text_refused()));
                 } else if let Err(error) = memory.cover(bytes) {
                     failure = Some(Err(error));

@@ -1,8 +1,11 @@
 //! An operator that passes rows on, and gives its thread back now and then.
 //!
 //! A query can be cancelled only while it waits. DataFusion makes scans wait, but a join can turn
-//! the few rows of one scan into hours of work that never does.
+//! the few rows of one scan into hours of work that never does. It can also repeat one large value in every
+//! row of a batch, so the [width](Widths) of its rows is checked here.
 
+use super::check_wanted;
+use crate::tables::Widths;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, Result, Statistics};
@@ -118,6 +121,7 @@ impl ExecutionPlan for Pause {
         partition: usize,
         context: Arc<TaskContext>,
     ) -> Result<SendableRecordBatchStream> {
+        let batch_rows = context.session_config().batch_size();
         let (mut input, mut resumed) = (self.input.execute(partition, context)?, None);
         if self.slices {
             let slices = input.map_ok(|batch| {
@@ -126,6 +130,13 @@ impl ExecutionPlan for Pause {
                 futures::stream::iter((0..rows).step_by(SLICE_ROWS).map(slice))
             });
             input = Box::pin(RecordBatchStreamAdapter::new(self.schema(), slices.try_flatten()));
+        } else {
+            let widths = Widths::default();
+            let checked = input.map(move |batch| {
+                check_wanted()?;
+                batch.and_then(|it| widths.check(&it, batch_rows).map(|()| it))
+            });
+            input = Box::pin(RecordBatchStreamAdapter::new(self.schema(), checked));
         }
         let batches = futures::stream::poll_fn(move |context| {
             if resumed.get_or_insert_with(Instant::now).elapsed() < TIME_BETWEEN_PAUSES {

@@ -1,8 +1,9 @@
-//! Counts different texts or blobs in a set that starts empty, and reports all that it holds.
+//! Counts different texts, blobs or rows in a set that starts empty, and reports all that it holds.
 
-use datafusion::arrow::array::{ArrayRef, AsArray, LargeBinaryArray};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, LargeBinaryArray};
 use datafusion::arrow::compute::cast;
 use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::common::{HashSet, Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
@@ -14,20 +15,49 @@ const MORE_BYTES_A_VALUE: usize = 32;
 #[derive(Debug)]
 pub struct DistinctBytes {
     data_type: DataType,
+    /// It turns a row, as in `count(DISTINCT (a, b))`, into bytes and back.
+    rows: Option<RowConverter>,
     values: HashSet<Box<[u8]>>,
     value_bytes: usize,
 }
 
 impl DistinctBytes {
-    /// `None` for other types than text and blobs.
+    /// `None` for the types that DataFusion counts well.
     pub fn of(data_type: &DataType) -> Option<Self> {
         use DataType::*;
-        matches!(data_type, Utf8 | LargeUtf8 | Utf8View | Binary | LargeBinary | BinaryView).then(
-            || Self { data_type: data_type.clone(), values: HashSet::default(), value_bytes: 0 },
-        )
+        let rows = match data_type {
+            Utf8 | LargeUtf8 | Utf8View | Binary | LargeBinary | BinaryView => None,
+            Struct(_) => Some(RowConverter::new(vec![SortField::new(data_type.clone())]).ok()?),
+            _ => return None,
+        };
+        Some(Self {
+            data_type: data_type.clone(),
+            rows,
+            values: HashSet::default(),
+            value_bytes: 0,
+        })
+    }
+
+    fn all(&self) -> Result<ArrayRef> {
+        if let Some(converter) = &self.rows {
+            let parser = converter.parser();
+            return Ok(converter
+                .convert_rows(self.values.iter().map(|it| parser.parse(it)))?
+                .remove(0));
+        }
+        let mut values: ArrayRef = Arc::new(LargeBinaryArray::from_iter_values(&self.values));
+        if self.data_type.is_string() {
+            values = cast(&values, &DataType::LargeUtf8)?;
+        }
+        Ok(cast(&values, &self.data_type)?)
     }
 
     fn add_all(&mut self, array: &ArrayRef) -> Result<()> {
+        if let Some(converter) = &self.rows {
+            let rows = converter.convert_columns(std::slice::from_ref(array))?;
+            (0..array.len()).for_each(|it| self.add(array.is_valid(it).then(|| rows.row(it))));
+            return Ok(());
+        }
         match array.data_type() {
             DataType::Utf8View => array.as_string_view().iter().for_each(|it| self.add(it)),
             DataType::BinaryView => array.as_binary_view().iter().for_each(|it| self.add(it)),
@@ -59,12 +89,7 @@ impl Accumulator for DistinctBytes {
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        let mut values: ArrayRef = Arc::new(LargeBinaryArray::from_iter_values(&self.values));
-        if self.data_type.is_string() {
-            values = cast(&values, &DataType::LargeUtf8)?;
-        }
-        let values = cast(&values, &self.data_type)?;
-        Ok(vec![SingleRowListArrayBuilder::new(values).build_list_scalar()])
+        Ok(vec![SingleRowListArrayBuilder::new(self.all()?).build_list_scalar()])
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
@@ -72,6 +97,9 @@ impl Accumulator for DistinctBytes {
     }
 
     fn size(&self) -> usize {
-        size_of::<Self>() + self.values.allocation_size() + self.value_bytes
+        size_of::<Self>()
+            + self.values.allocation_size()
+            + self.value_bytes
+            + self.rows.as_ref().map_or(0, RowConverter::size)
     }
 }

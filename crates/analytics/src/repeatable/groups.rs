@@ -158,3 +158,37 @@ impl GroupsAccumulator for EachGroup {
             + self.groups.capacity() * size_of::<Group>()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::lean::lean;
+    use datafusion::arrow::array::{Array, ArrayRef, StringViewArray};
+    use datafusion::arrow::datatypes::{DataType, Field, Schema};
+    use datafusion::functions_aggregate::{array_agg::array_agg_udaf, count::count_udaf};
+    use datafusion::logical_expr::EmitTo;
+    use datafusion::physical_expr::aggregate::AggregateExprBuilder;
+    use datafusion::physical_expr::{PhysicalSortExpr, expressions::col};
+    use std::sync::Arc;
+
+    #[test]
+    fn short_groups_take_little_memory_and_report_it() {
+        const GROUPS: usize = 5000;
+        let schema = Arc::new(Schema::new(vec![Field::new("s", DataType::Utf8View, true)]));
+        let text = col("s", &schema).unwrap();
+        let list = AggregateExprBuilder::new(lean(array_agg_udaf()), vec![text.clone()]);
+        let list = list.order_by(vec![PhysicalSortExpr::new_default(text.clone())]);
+        let count = AggregateExprBuilder::new(lean(count_udaf()), vec![text]).distinct();
+        let values = (0..GROUPS).map(|it| format!("a title of some length, no. {it}"));
+        let values: ArrayRef = Arc::new(StringViewArray::from_iter_values(values));
+        for (call, columns) in [(list, 2), (count, 1)] {
+            let call = call.schema(schema.clone()).alias("call").build().unwrap();
+            let mut groups = call.create_groups_accumulator().unwrap();
+            let values = vec![values.clone(); columns];
+            groups.update_batch(&values, &Vec::from_iter(0..GROUPS), None, GROUPS).unwrap();
+            let reported = groups.size();
+            let states = groups.state(EmitTo::All).unwrap();
+            let taken: usize = states.iter().map(|it| it.get_array_memory_size()).sum();
+            assert!(taken < reported && reported < GROUPS * 2000, "{taken} and {reported}");
+        }
+    }
+}

@@ -1,12 +1,13 @@
-//! Lists and `count(DISTINCT …)`, in little more memory than their values need.
+//! Lists, `count(DISTINCT …)` and the extremes of mixed values, in little more memory than their values need.
 //!
-//! DataFusion's own take tens of KB for each group, and report none of it. These keep its names, answers and
+//! DataFusion's own take tens of KB for each group and report none of it, or go on reporting what they have given away. These keep its names, answers and
 //! states, so a node that has them can share a query with one that doesn't.
 
 use super::distinct::DistinctBytes;
 use super::groups::EachGroup;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::{Result, ScalarValue};
+use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::functions_aggregate::{array_agg::array_agg_udaf, string_agg::string_agg_udaf};
 use datafusion::functions_aggregate::{count::count_udaf, nth_value::nth_value_udaf};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
@@ -17,7 +18,8 @@ use std::sync::Arc;
 /// For workers, which look functions up by name. A planner must not see them before it has optimized.
 pub fn lean_functions() -> impl Iterator<Item = Arc<AggregateUDF>> {
     let plain = [count_udaf(), array_agg_udaf(), string_agg_udaf(), nth_value_udaf()];
-    plain.into_iter().chain(super::lists::functions().map(Arc::new)).map(lean)
+    let extremes = [min_udaf(), max_udaf()];
+    plain.into_iter().chain(extremes).chain(super::lists::functions().map(Arc::new)).map(lean)
 }
 
 pub fn lean(function: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
@@ -48,7 +50,8 @@ impl AggregateUDFImpl for Lean {
         &self,
         args: AccumulatorArgs,
     ) -> Result<Box<dyn GroupsAccumulator>> {
-        match self.0.groups_accumulator_supported(args.clone()) {
+        let gives_structs = matches!(args.return_type(), DataType::Struct(_));
+        match !gives_structs && self.0.groups_accumulator_supported(args.clone()) {
             true => self.0.create_groups_accumulator(args),
             false => Ok(Box::new(EachGroup::new(lean(self.0.clone()), args))),
         }
@@ -83,6 +86,10 @@ impl AggregateUDFImpl for Lean {
 
     fn return_field(&self, arguments: &[FieldRef]) -> Result<FieldRef> {
         self.0.return_field(arguments)
+    }
+
+    fn is_descending(&self) -> Option<bool> {
+        self.0.is_descending()
     }
 
     fn is_nullable(&self) -> bool {

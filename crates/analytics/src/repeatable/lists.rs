@@ -7,12 +7,13 @@
 use super::lean::lean;
 use super::moving::Moving;
 use super::windows::is_whole;
+use crate::mixed::is_mixed;
 use crate::optimizer::{cancellable, check_wanted};
 use crate::rewrite;
 use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use datafusion::functions_aggregate::{array_agg::array_agg_udaf, string_agg::string_agg_udaf};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
@@ -51,16 +52,14 @@ pub fn settle_lists(plan: LogicalPlan, pool: &Arc<dyn MemoryPool>) -> Result<Log
             LogicalPlan::Window(_) => false,
             _ => return Ok(Transformed::no(node)),
         };
-        rewrite::node_expressions(node, &mut |mut expr, _| {
+        rewrite::node_expressions(node, &mut |mut expr, schema| {
             match &mut expr {
                 Expr::AggregateFunction(call)
                     if has_several_orders && is_list(call.func.name()) =>
                 {
                     call.func = lean(List::of(call.func.clone(), None).into());
                 }
-                Expr::AggregateFunction(call)
-                    if keeps_values(call.func.name(), call.params.distinct) =>
-                {
+                Expr::AggregateFunction(call) if keeps_values(call, schema) => {
                     call.func = lean(call.func.clone());
                 }
                 Expr::WindowFunction(call) if keeps_its_frame(call) => {
@@ -89,8 +88,12 @@ pub fn settle_lists(plan: LogicalPlan, pool: &Arc<dyn MemoryPool>) -> Result<Log
     plan.transform_up_with_subqueries(settle).data()
 }
 
-fn keeps_values(function: &str, is_distinct: bool) -> bool {
-    is_list(function) || function == "nth_value" || (is_distinct && function == "count")
+fn keeps_values(call: &expr::AggregateFunction, schema: &DFSchema) -> bool {
+    match call.func.name() {
+        "count" => call.params.distinct,
+        "min" | "max" => call.params.args[0].get_type(schema).is_ok_and(|it| is_mixed(&it)),
+        name => is_list(name) || name == "nth_value",
+    }
 }
 
 fn keeps_its_frame(call: &expr::WindowFunction) -> bool {

@@ -1,10 +1,11 @@
 //! Keeps a lake node within its stated memory, whatever its queries' operators report.
 //!
-//! Near that limit, freed memory goes back to the kernel at once. If the node is still too large, the run that
-//! has [allocated](super::measured) the most is ended. Ingest and commits have no runs, and are never touched.
+//! Near that limit, freed memory goes back to the kernel at once. If the node is still too large, the runs that
+//! have [allocated](super::measured) the most are ended. Ingest and commits have no runs, and are never touched.
 
 use super::measured::{Account, set_brake};
 use super::{Ending, RunState};
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,8 +15,9 @@ const MARGIN_BYTES: usize = 384 << 20;
 const PURGE_BYTES: usize = 128 << 20;
 /// Ending a smaller run wouldn't help.
 const LEAST_VICTIM_BYTES: usize = 16 << 20;
-/// How long a run has to give its memory back, before the next one is ended too.
+/// How long a run has to give its memory back, before others are ended in its place.
 const TIME_TO_END: Duration = Duration::from_secs(2);
+const TIME_TO_END_A_STEP: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 const LOOK_EVERY_IN_QUERIES: Duration = Duration::from_millis(4);
 
@@ -40,13 +42,14 @@ struct Guard {
     most_bytes: usize,
     /// The least that the node has had since the last purge.
     purged_bytes: usize,
-    last_victim: Option<(Account, Instant)>,
+    /// The runs that were ended and still have their memory, each with the time of its end.
+    victims: Vec<(Account, Instant)>,
 }
 
 impl Guard {
     fn new(limit_bytes: usize) -> Self {
         let most_bytes = limit_bytes.saturating_sub(MARGIN_BYTES);
-        Self { most_bytes, purged_bytes: 0, last_victim: None }
+        Self { most_bytes, purged_bytes: 0, victims: Vec::new() }
     }
 
     /// Says whether queries must be held back, as a run that was ended still has its memory.
@@ -62,12 +65,15 @@ impl Guard {
             return false;
         }
         let is_large = |account: Account| account.bytes() >= LEAST_VICTIM_BYTES;
-        let is_ending =
-            self.last_victim.is_some_and(|(it, ended)| is_large(it) && now < ended + TIME_TO_END);
-        let runs = Vec::from_iter(runs().into_iter().filter(|it| it.ending().is_none()));
-        let largest = runs.iter().max_by_key(|it| it.account.bytes());
-        let largest = largest.filter(|it| is_large(it.account));
-        let is_pressed = resident > self.most_bytes && (is_ending || largest.is_some());
+        self.victims.retain(|&(it, ended)| {
+            let time = if it.is_in_a_step() { TIME_TO_END_A_STEP } else { TIME_TO_END };
+            is_large(it) && now < ended + time
+        });
+        let runs = runs().into_iter().filter(|it| it.ending().is_none());
+        let mut runs = Vec::from_iter(runs.map(|it| (it.account.bytes(), it)));
+        runs.sort_by_key(|it| Reverse(it.0));
+        let has_large = runs.first().is_some_and(|it| it.0 >= LEAST_VICTIM_BYTES);
+        let is_pressed = resident > self.most_bytes && (has_large || !self.victims.is_empty());
         if is_pressed || resident >= self.purged_bytes + PURGE_BYTES / 2 {
             set_brake(is_pressed);
             process.give_back_free_memory();
@@ -76,16 +82,17 @@ impl Guard {
         if !is_pressed || self.purged_bytes <= self.most_bytes {
             return false;
         }
-        if let Some(victim) = largest.filter(|_| !is_ending) {
-            let all: usize = runs.iter().map(|it| it.account.bytes()).sum();
-            let is_crowded = all > victim.account.bytes() / 2 * 3;
-            victim.end(if victim.is_idle() {
-                Ending::GaveWay
-            } else {
-                Ending::Full { is_crowded }
-            });
+        let mut coming_back: usize = self.victims.iter().map(|it| it.0.bytes()).sum();
+        let all = coming_back + runs.iter().map(|it| it.0).sum::<usize>();
+        for (bytes, run) in runs {
+            if self.purged_bytes <= self.most_bytes + coming_back || bytes < LEAST_VICTIM_BYTES {
+                break;
+            }
+            let is_crowded = all > bytes / 2 * 3;
+            run.end(if run.is_idle() { Ending::GaveWay } else { Ending::Full { is_crowded } });
             metrics::counter!("tidewater_query_runs_ended_for_memory_total").increment(1);
-            self.last_victim = Some((victim.account, now));
+            self.victims.push((run.account, now));
+            coming_back += bytes;
         }
         true
     }
@@ -153,7 +160,18 @@ mod tests {
         note_freed(1 << 30, 500 * MIB);
         assert_eq!(look(1010, now), (true, [true, true, false]));
         assert_eq!(runs[1].ending(), Some(Ending::Full { is_crowded: false }));
+        assert!(runs[1].account.charge(|| look(1010, now + TIME_TO_END).0));
         assert_eq!(look(1010, now + TIME_TO_END), (false, [true, true, false]));
+    }
+
+    #[test]
+    fn as_many_runs_are_ended_as_it_takes() {
+        let runs = [(4 << 30, 40), (5 << 30, 60), (6 << 30, 50)];
+        let runs = runs.map(|(address, mib)| run_with(address, mib * MIB));
+        let process = Pretended { used: (1100 * MIB).into(), ..Pretended::default() };
+        Guard::new(LIMIT).look(&process, || runs.iter().map(Run::state).collect(), Instant::now());
+        set_brake(false);
+        assert_eq!(runs.each_ref().map(|it| it.ending().is_some()), [false, true, true]);
     }
 
     #[test]

@@ -4,11 +4,13 @@
 //! covers, to the account that its thread is working for. Most cover none, and cost only the few instructions
 //! that find this out. The charge is recorded by the mark, so it is taken back whichever thread frees the memory.
 //!
-//! The allocator calls these functions, so they never allocate, lock or panic. See journal/measured-memory.md.
+//! What the allocator calls here never allocates, locks or panics. See journal/measured-memory.md.
 
+use parking_lot::Mutex;
 use std::cell::Cell;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 const MARK_BYTES: usize = 256 << 10;
@@ -16,16 +18,19 @@ const MARK_BYTES: usize = 256 << 10;
 const MARKS: usize = 1 << 21;
 const ACCOUNTS: usize = 1 << 16;
 /// A thread that is held back may have a lock that others need, so it waits only this many milliseconds
-/// for each mark, within these bounds.
-const WAIT_MS_A_MARK: usize = 10;
-const WAIT_MS: (usize, usize) = (100, 2000);
+/// for each mark, up to a limit.
+const WAIT_MS_A_MARK: usize = 100;
+const MOST_WAIT_MS: usize = 10_000;
 
 /// The charge of each allocation, at its first mark. Pages that are never written take no memory.
 static CHARGES: [AtomicU64; MARKS] = [const { AtomicU64::new(0) }; MARKS];
 static BALANCES: [AtomicU64; ACCOUNTS] = [const { AtomicU64::new(0) }; ACCOUNTS];
+/// How many threads are working for each account.
+static THREADS: [AtomicU32; ACCOUNTS] = [const { AtomicU32::new(0) }; ACCOUNTS];
 static IS_BRAKING: AtomicBool = AtomicBool::new(false);
 /// The one thread that may go on while the others are held back, or zero.
 static RIGHT_OF_WAY: AtomicUsize = AtomicUsize::new(0);
+static HALTED: Mutex<Vec<Waker>> = Mutex::new(Vec::new());
 
 thread_local! {
     static CURRENT: Cell<Account> = const { Cell::new(Account::NONE) };
@@ -62,24 +67,34 @@ impl Account {
         if account == self { marks as usize * MARK_BYTES } else { 0 }
     }
 
+    pub fn is_in_a_step(self) -> bool {
+        THREADS[self.place()].load(Relaxed) > 0
+    }
+
     /// Charges what `work` allocates to this account.
     pub fn charge<T>(self, work: impl FnOnce() -> T) -> T {
         struct Leaving(Account);
         impl Drop for Leaving {
             fn drop(&mut self) {
-                CURRENT.set(self.0);
+                THREADS[CURRENT.replace(self.0).place()].fetch_sub(1, Relaxed);
                 if IS_BRAKING.load(Relaxed) {
                     _ = RIGHT_OF_WAY.compare_exchange(this_thread(), 0, Relaxed, Relaxed);
                 }
             }
         }
+        THREADS[self.place()].fetch_add(1, Relaxed);
         let _leaving = Leaving(CURRENT.replace(self));
         work()
     }
 
+    /// It isn't polled while the [brake](set_brake) is on, which leaves the threads free to drop a run that was ended.
     pub async fn charge_each_poll<T>(self, work: impl Future<Output = T>) -> T {
         let mut work = pin!(work);
-        std::future::poll_fn(|context| self.charge(|| work.as_mut().poll(context))).await
+        std::future::poll_fn(|context| match self != Self::NONE && is_halted(context.waker()) {
+            true => Poll::Pending,
+            false => self.charge(|| work.as_mut().poll(context)),
+        })
+        .await
     }
 
     fn with(self, marks: u32) -> u64 {
@@ -133,7 +148,7 @@ fn add_charge(address: usize, bytes: usize) {
     let marks = (bytes - to_mark(address)).div_ceil(MARK_BYTES);
     account.change(|held| held.saturating_add(marks as u32));
     take_back(charge_at(address).swap(account.with(marks as u32), Relaxed));
-    for _ in 0..(marks * WAIT_MS_A_MARK).clamp(WAIT_MS.0, WAIT_MS.1) {
+    for _ in 0..(marks * WAIT_MS_A_MARK).min(MOST_WAIT_MS) {
         if !IS_BRAKING.load(Relaxed) || has_right_of_way() {
             break;
         }
@@ -165,10 +180,24 @@ fn has_right_of_way() -> bool {
     taken.is_ok() || taken == Err(this_thread())
 }
 
-/// An operator can be stopped only between two of its steps. While the brake is on, queries' threads
-/// finish their steps one at a time, so that the node needs room for one step and not for one on each core.
+/// An operator can be stopped only between two of its steps. While the brake is on, queries begin no step,
+/// and finish those that they have begun one at a time. So the node needs room for one step, and not for one on each core.
 pub fn set_brake(is_on: bool) {
-    if IS_BRAKING.swap(is_on, Relaxed) != is_on {
+    if IS_BRAKING.swap(is_on, Relaxed) && !is_on {
         RIGHT_OF_WAY.store(0, Relaxed);
+        let halted = std::mem::take(&mut *HALTED.lock());
+        halted.into_iter().for_each(Waker::wake);
     }
+}
+
+/// Whether the task has to wait. It is then woken once the brake is off.
+fn is_halted(waker: &Waker) -> bool {
+    if !IS_BRAKING.load(Relaxed) {
+        return false;
+    }
+    let mut halted = HALTED.lock();
+    let is_still_on = IS_BRAKING.load(Relaxed);
+    // The guard takes this lock, so its holder must not be held back for what it allocates.
+    Account::NONE.charge(|| halted.extend(is_still_on.then(|| waker.clone())));
+    is_still_on
 }

@@ -48,6 +48,7 @@ pub struct RunState {
     over: CancellationToken,
     ending: OnceLock<Ending>,
     is_idle: AtomicBool,
+    batch_rows: OnceLock<usize>,
 }
 
 impl Run {
@@ -60,6 +61,7 @@ impl Run {
             over: part_of_current_work(),
             ending: OnceLock::new(),
             is_idle: false.into(),
+            batch_rows: OnceLock::new(),
         });
         runs.insert(last.place(), state.clone());
         Self(state)
@@ -89,8 +91,8 @@ impl Drop for Run {
 impl RunState {
     /// Does some of the run's work, and drops it as soon as the run is over.
     pub async fn work<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let work = until_given_up(self.over.clone(), Box::pin(work));
-        match (self.account.charge_each_poll(work).await, self.ending()) {
+        let work = self.account.charge_each_poll(Box::pin(work));
+        match (until_given_up(self.over.clone(), work).await, self.ending()) {
             (Some(Ok(done)), _) => Ok(done),
             (_, Some(_)) => Err(DataFusionError::ResourcesExhausted(
                 "it was the largest when the node reached its limit".into(),
@@ -113,6 +115,11 @@ impl RunState {
         self.over.cancel();
     }
 
+    /// For a run that would be followed by another, if it failed for [the width](crate::tables::check_width) of its rows.
+    pub fn set_batch_rows(&self, rows: usize) {
+        _ = self.batch_rows.set(rows);
+    }
+
     /// A run is idle while its client doesn't read.
     pub fn set_idle(&self, is_idle: bool) {
         self.is_idle.store(is_idle, Relaxed);
@@ -121,6 +128,13 @@ impl RunState {
     fn is_idle(&self) -> bool {
         self.is_idle.load(Relaxed)
     }
+}
+
+/// The batch size of the run that this thread is working for, or 1 if it can't be made smaller.
+pub fn current_batch_rows() -> usize {
+    let account = Account::current();
+    let run = RUNS.lock().1.get(&account.place()).filter(|it| it.account == account).cloned();
+    run.and_then(|it| it.batch_rows.get().copied()).unwrap_or(1)
 }
 
 fn all() -> Vec<Arc<RunState>> {

@@ -89,6 +89,7 @@ impl Parts {
         let part = number_in(headers, RUN).and_then(|it| self.by_name.lock().get(&it)?.upgrade());
         let run = part.ok_or_else(is_over)?.0.state();
         if let Some(rows @ 1..) = number_in(headers, BATCH_ROWS) {
+            run.set_batch_rows(rows as usize);
             let config = builder.config().take().unwrap_or_default();
             builder = builder.with_config(config.with_batch_size(rows as usize));
         }

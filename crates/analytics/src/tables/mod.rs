@@ -31,5 +31,7 @@ pub use scan::{LakeScan, ScanSpec};
 pub(crate) use slices::leaf_methods;
 pub use slices::{MOST_ROWS, Slice, leaf_properties};
 pub use steps::{Cursor, Step, steps_of};
-pub use widths::{SMALL_BATCH_ROWS, fitting_batch_rows};
+pub use widths::{
+    LEAST_BATCH_ROWS, MOST_BATCH_BYTES, SMALL_BATCH_ROWS, Widths, check_width, fitting_batch_rows,
+};
 pub use written::{Written, stored};

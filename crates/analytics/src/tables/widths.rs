@@ -1,7 +1,7 @@
 //! Bounds batches by bytes as well as by rows.
 //!
 //! DataFusion's operators gather a fixed number of rows, and the files don't tell how wide those are once they
-//! are decoded. So a scan that finds them too wide fails the run, and names a number of rows for the next one.
+//! are decoded. So a scan, a join or a function that finds them too wide fails the run, and names a number of rows for the next one.
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use datafusion::arrow::compute::BatchCoalescer;
@@ -13,12 +13,14 @@ use tidewater_model::{Code, Error};
 
 /// With this batch size or less, scans keep to it. Otherwise a batch is a row group.
 pub const SMALL_BATCH_ROWS: usize = 1024;
-const MOST_BATCH_BYTES: usize = 32 << 20;
+pub const MOST_BATCH_BYTES: usize = 32 << 20;
 const WANTED_BATCH_BYTES: usize = 4 << 20;
+/// A few huge values must not slow a whole query down to a row at a time.
+pub const LEAST_BATCH_ROWS: usize = 16;
 /// Errors come from other nodes as text, so the number follows these words.
 const ADVICE: &str = "its rows are too wide for batches of over ";
 
-/// The rows and the bytes that a scan's partitions have given since they last made up a batch.
+/// The rows and the bytes that an operator has given since it last made up a batch.
 #[derive(Default)]
 pub struct Widths(Mutex<(usize, usize)>);
 
@@ -28,15 +30,23 @@ impl Widths {
         let mut seen = self.0.lock();
         let (rows, bytes) = (seen.0 + batch.num_rows(), seen.1 + more);
         *seen = if rows < batch_rows { (rows, bytes) } else { (0, 0) };
-        let row_bytes = bytes / rows.max(1);
-        if batch_rows > 1 && bytes.min(row_bytes * batch_rows) > MOST_BATCH_BYTES {
-            return resources_err!("{ADVICE}{}", (WANTED_BATCH_BYTES / row_bytes).max(1));
-        }
-        Ok(())
+        check_width(rows, bytes, batch_rows)
     }
 }
 
-/// The size of batch to run again with, if the error is that of [`Widths::check`].
+/// Fails if these rows are large, and so wide that a whole batch of them would be too.
+pub fn check_width(rows: usize, bytes: usize, batch_rows: usize) -> Result<()> {
+    let row_bytes = bytes / rows.max(1);
+    if batch_rows > LEAST_BATCH_ROWS && bytes.min(row_bytes * batch_rows) > MOST_BATCH_BYTES {
+        return resources_err!(
+            "{ADVICE}{}",
+            (WANTED_BATCH_BYTES / row_bytes).max(LEAST_BATCH_ROWS)
+        );
+    }
+    Ok(())
+}
+
+/// The size of batch to run again with, if the error is that of [`check_width`].
 pub fn fitting_batch_rows(error: &Error) -> Option<usize> {
     let (_, rest) = error.message.split_once(ADVICE).filter(|_| error.code == Code::TooLarge)?;
     rest.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok().filter(|rows| *rows > 0)
@@ -49,6 +59,11 @@ fn bytes_in(array: &ArrayRef) -> usize {
         DataType::Utf8View => views + array.as_string_view().total_buffer_bytes_used(),
         DataType::BinaryView => views + array.as_binary_view().total_buffer_bytes_used(),
         DataType::Struct(_) => array.as_struct().columns().iter().map(bytes_in).sum(),
+        DataType::List(_) => {
+            let (lists, ends) = (array.as_list::<i32>(), array.as_list::<i32>().value_offsets());
+            let (start, end) = (ends[0] as usize, ends[lists.len()] as usize);
+            size_of_val(ends) + bytes_in(&lists.values().slice(start, end - start))
+        }
         other => match other.primitive_width() {
             Some(width) => width * array.len(),
             None => array.to_data().get_slice_memory_size().unwrap_or(0),
@@ -88,7 +103,7 @@ mod tests {
         assert_eq!(advice(10, 100_000, 100, 41), None);
         assert_eq!(advice(1, 1_000_000, 20, 8192), None);
         assert_eq!(advice(16_384, 3000, 5, 8192), None);
-        assert_eq!(advice(1, 40_000_000, 2, 2), Some(1));
-        assert_eq!(advice(1, 40_000_000, 2, 1), None);
+        assert_eq!(advice(1, 40_000_000, 2, 41), Some(16));
+        assert_eq!(advice(1, 40_000_000, 2, 16), None);
     }
 }

@@ -42,6 +42,45 @@ async fn lists_and_distinct_counts_by_group_are_right_when_spread_and_when_spill
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn groups_of_mixed_values_and_of_distinct_rows_spill() {
+    let mut lab = Lab::start(1, vec![table(1, "t", &["id", "m", "s"])]).await;
+    let row = |id: i64| {
+        let mixed = if id % 2 == 0 { json!(id) } else { json!(format!("x{id}")) };
+        json!([id, mixed, (id % 3 > 0).then(|| format!("a title of some length, no. {}", id / 2))])
+    };
+    lab.write(1, 1, Insert, json!(Vec::from_iter((0..120_000).map(row))));
+    lab.commit().await;
+    let sql = lab.analyst(0, 2, 32 << 20, false);
+    let keys = "SELECT count(m), max(n) FROM (SELECT m, count(*) n FROM t GROUP BY 1) groups";
+    assert_eq!(sql.rows(keys).await, json!([[120_000, 1]]));
+    let most = "SELECT count(most) FROM (SELECT max(m) most FROM t GROUP BY id) groups";
+    assert_eq!(sql.rows(most).await, json!([[120_000]]));
+    // Six ids have three texts and a NULL.
+    let rows = "SELECT count(*), count(DISTINCT (s, id / 6)) n FROM t GROUP BY id / 6";
+    assert_eq!(sql.rows(&format!("SELECT DISTINCT * FROM ({rows}) groups")).await, json!([[6, 4]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_that_a_query_widens_or_multiplies_come_in_small_batches() {
+    let lab = Lab::start(1, vec![table(1, "t", &["id"])]).await;
+    let sql = lab.analyst(0, 1, PLENTY, false);
+    for (query, rows) in [
+        ("SELECT n || repeat('x', 20000 + n % 2) FROM range(5000) r(n)", 5000),
+        (
+            "SELECT n, s FROM range(5000) r(n) JOIN
+                (SELECT k, k || repeat('x', 20000) s FROM range(2) l(k) GROUP BY 1, 2) w ON k = n % 2",
+            5000,
+        ),
+        ("SELECT count(*) FROM range(50) r(n) GROUP BY CUBE (n, n + 1, n + 2, n + 3, n + 4, n + 5)", 3151),
+    ] {
+        let answer = sql.1.query(APP, query, None).await.unwrap();
+        let sizes: Vec<_> = answer.map_ok(|batch| batch.num_rows()).try_collect().await.unwrap();
+        assert_eq!(sizes.iter().sum::<usize>(), rows);
+        assert!(sizes.iter().all(|rows| *rows < 300), "{query}: {sizes:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_window_is_charged_for_its_short_lists_and_not_for_their_batch() {
     let lab = lab_with_texts(1, 12_000, |id| format!("a title of some length, no. {id}")).await;
     let sql = lab.analyst(0, 1, 128 << 20, false);
