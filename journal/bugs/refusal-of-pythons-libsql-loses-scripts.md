@@ -57,6 +57,9 @@ same reply as any failed script's. The start of the body is judged by the client
 The reply has no baton, as that would need the token's rights. A database that allows the client keeps its HTTP errors for a sound token. For a refused one all databases
 answer alike, so that it learns nothing. `loss_script_of_pythons_libsql_is_hidden_if_its_token_is_refused` shows it for the token. The overloaded edge takes the same path, and has no test.
 
+Its tester, a model, broke it twice. A large script that leaves a transaction open got a reply with one result too many, which the client drops, since the first try guessed that from the body's start.
+The edge now keeps the last bytes of what it discards. And a next script with its own `BEGIN` ended the pretence, so the reply now marks the URL, as other failed scripts' do.
+
 **Cost.** Each node reads the catalog twice or three times every 5 s. The client's requests ask the home about their database once a second.
 
 **Tests.** In `tests/cases/clients`: `loss_failed_script_is_hidden`, `promise_setting_for_pythons_libsql`, `promise_new_apps_refuse`, `loss_refusal_of_pythons`, `loss_new_app_accepts`, `loss_pythons_script`,

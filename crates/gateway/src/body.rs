@@ -25,12 +25,15 @@ const DISCARD_BYTES: usize = 8 * REQUEST_BYTES;
 /// A refused body is read this far, and for this long, for the baton at its start.
 const OPENING_BYTES: usize = 64 << 10;
 const OPENING_TIME: Duration = Duration::from_secs(1);
+const TAIL_BYTES: usize = 32;
 
 pub struct RequestBody {
     /// `None` once it has ended.
     rest: Option<Either<Incoming, StreamBody>>,
     /// All of it once it has been read, or else its start.
     seen: Bytes,
+    /// The last bytes that have come.
+    tail: [u8; TAIL_BYTES],
     /// Set while its reader waits for its next piece.
     pause: Option<Pause>,
     /// Whether it has had to wait for other bodies on its connection.
@@ -54,7 +57,13 @@ impl RequestBody {
     }
 
     fn of(body: Either<Incoming, StreamBody>) -> Self {
-        Self { rest: Some(body), seen: Bytes::new(), pause: None, has_queued: false }
+        Self {
+            rest: Some(body),
+            seen: Bytes::new(),
+            tail: [0; TAIL_BYTES],
+            pause: None,
+            has_queued: false,
+        }
     }
 
     /// All of it, counted against `held`.
@@ -129,6 +138,12 @@ impl RequestBody {
         self.seen.clone()
     }
 
+    /// Discards the rest of a refused body, and gives its last few bytes.
+    pub async fn ending(&mut self) -> [u8; TAIL_BYTES] {
+        discard(&mut *self).await;
+        self.tail
+    }
+
     /// Frees all but the start of what has been read.
     pub fn keep_only_opening(&mut self) {
         if self.seen.len() > OPENING_BYTES {
@@ -176,6 +191,11 @@ impl Body for RequestBody {
             return self.poll_stall(cx).map(|()| Some(Err(self.too_slow().into())));
         };
         self.pause = None;
+        if let Some(piece) = frame.iter().flatten().find_map(Frame::data_ref) {
+            let count = piece.len().min(TAIL_BYTES);
+            self.tail.rotate_left(count);
+            self.tail[TAIL_BYTES - count..].copy_from_slice(&piece[piece.len() - count..]);
+        }
         self.rest.take_if(|_| !matches!(frame, Some(Ok(_))));
         Poll::Ready(frame)
     }
@@ -192,11 +212,14 @@ impl Body for RequestBody {
 impl Drop for RequestBody {
     fn drop(&mut self) {
         if let Some(body) = self.rest.take_if(|body| !body.is_end_stream()) {
-            let mut body = Limited::new(body, DISCARD_BYTES);
-            let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
-            tokio::spawn(timeout(STALL_TIME, discard));
+            tokio::spawn(discard(body));
         }
     }
+}
+
+async fn discard(body: impl Body<Data = Bytes, Error = BoxError> + Unpin) {
+    let mut body = Limited::new(body, DISCARD_BYTES);
+    let _ = timeout(STALL_TIME, async { while let Some(Ok(_)) = body.frame().await {} }).await;
 }
 
 pub fn too_large() -> Error {

@@ -80,12 +80,12 @@ pub struct UnreadScript {
 }
 
 impl UnreadScript {
-    /// Goes by the client's own spelling, since the `opening` of a refused body may be only its start.
-    pub fn in_body(opening: &[u8]) -> Option<Self> {
+    /// Goes by the client's own spelling, since only the two ends of a refused body are kept.
+    pub fn in_body(opening: &[u8], ending: &[u8]) -> Option<Self> {
         let text = String::from_utf8_lossy(opening);
         let is_batch = text.starts_with(r#"{"baton":null,"requests":[{"type":"batch""#);
         // Only a script that leaves a transaction open keeps its stream.
-        let closes = !text.ends_with(r#"{"type":"get_autocommit"}]}"#);
+        let closes = !ending.ends_with(br#"{"type":"get_autocommit"}]}"#);
         (is_batch && !text.contains(r#""want_rows":true"#)).then_some(Self { closes })
     }
 }

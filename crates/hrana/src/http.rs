@@ -597,11 +597,14 @@ pub struct Reply {
 
 impl Reply {
     /// The client is told that it has a transaction, so that its `commit()` sends a `COMMIT`, which fails.
-    pub fn refusing(script: UnreadScript, error: Error) -> Self {
+    /// Its URL gets a mark, so that later scripts don't end that pretence.
+    pub fn refusing(script: UnreadScript, error: Error, root: Option<String>) -> Self {
+        let mark = Mark { is_astray: true, ..Mark::default() };
+        let base_url = root.map(|root| format!("{root}/{}/{mark}", Mark::SEGMENT));
         let answered = [None, None].into_iter().chain(script.closes.then_some(Some("close")));
         let results = [confined::failed_at_once(1, error.into()), Output::Autocommit(false)];
         let (answered, results) = (answered.collect(), results.map(Ok).into());
-        Self { endpoint: Endpoint::Pipeline, answered, results, baton: None, base_url: None }
+        Self { endpoint: Endpoint::Pipeline, answered, results, baton: None, base_url }
     }
 }
 

@@ -85,7 +85,12 @@ pub(crate) fn after(
         }
         rules.set(words, schema, live).map(|it| stated.borrow_mut().extend(it))
     })?;
-    let rules = all.clone().map(Since::into_inner).unwrap_or_default();
+    let mut rules = all.clone().map(Since::into_inner).unwrap_or_default();
+    // A dropped table can't go by a parent that has lost its rule.
+    let dropped = first.tables.iter().filter(|it| restates && schema.table(it.id).is_none());
+    let ownerless = Vec::from_iter(dropped.filter(|it| rules.way_to_owner(first, it).is_err()));
+    rules.0.retain(|id, _| ownerless.iter().all(|it| it.id != *id));
+    let all = if ownerless.is_empty() { all } else { Since::new(in_force, rules.clone()) };
     for table in &schema.tables {
         rules.way_to_owner(schema, table).map_err(|why| {
             let cause = format!("{why}: give {} another rule with PRAGMA {PRAGMA}", table.name);

@@ -97,9 +97,12 @@ impl Databases {
             outcome => return outcome,
         };
         let script = match &mut body {
-            Posted::Whole(Whole::Json(json)) => UnreadScript::in_body(json),
+            Posted::Whole(Whole::Json(json)) => UnreadScript::in_body(json, json),
             Posted::Whole(Whole::Statements(_)) => None,
-            Posted::Arriving(body) => UnreadScript::in_body(&Box::pin(body.opening()).await),
+            Posted::Arriving(body) => {
+                let opening = Box::pin(body.opening()).await;
+                UnreadScript::in_body(&opening, &Box::pin(body.ending()).await)
+            }
         };
         let Some(script) = script else { return Err(error) };
         Box::pin(self.refuse_script(path, headers, script, error)).await
@@ -120,7 +123,25 @@ impl Databases {
         if rights.is_ok() && matches!(self.python.refusal(&target.name).await, Ok(None)) {
             return Err(error);
         }
-        Ok(Reply::of_hrana(&target.name, Vec::new(), |_| Ok(HranaReply::refusing(script, error))))
+        let root = sure_root(self.root_of(&target, None, path, headers), &target);
+        Ok(Reply::of_hrana(&target.name, Vec::new(), |_| {
+            Ok(HranaReply::refusing(script, error, root))
+        }))
+    }
+
+    fn root_of(
+        &self,
+        target: &Target<'_>,
+        mode: Option<Mode>,
+        path: &str,
+        headers: &Headers<'_>,
+    ) -> Option<Root> {
+        let extra = match mode {
+            Some(_) => 0,
+            None if target.was_sent_here() => 4,
+            None => 2,
+        };
+        Root::of(&self.router.net().config(), headers, path, extra)
     }
 
     async fn serve(
@@ -178,6 +199,10 @@ impl Databases {
             Next::Reply(reply) => Ok(reply),
         }
     }
+}
+
+fn sure_root(root: Option<Root>, target: &Target<'_>) -> Option<String> {
+    root.filter(|it| matches!(it, Root::Known(_)) || target.was_sent_here()).map(Root::into_url)
 }
 
 pub(super) fn needs_python_gate(headers: &Headers<'_>) -> bool {
@@ -419,17 +444,11 @@ impl Call {
         path: &str,
         headers: &Headers<'_>,
     ) -> Option<String> {
-        let is_sure = |root: &Root| matches!(root, Root::Known(_)) || self.target.was_sent_here();
-        self.root(databases, path, headers).filter(is_sure).map(Root::into_url)
+        sure_root(self.root(databases, path, headers), &self.target)
     }
 
     fn root(&self, databases: &Databases, path: &str, headers: &Headers<'_>) -> Option<Root> {
-        let extra = match self.mode {
-            Some(_) => 0,
-            None if self.target.was_sent_here() => 4,
-            None => 2,
-        };
-        Root::of(&databases.router.net().config(), headers, path, extra)
+        databases.root_of(&self.target, self.mode, path, headers)
     }
 
     /// Has the client send the same request under a guess at its URL.

@@ -1,6 +1,7 @@
 //! The cases in `tests/cases/sync`.
 
 cases! {
+    stop_remade_parent_with_a_new_rule_stops_all_sync_of_older_phones,
     leak_rule_of_a_new_table_opens_the_dropped_private_table_of_its_name,
     leak_dropped_table_is_still_synced_to_a_user_who_names_the_older_version,
     leak_rebuild_moves_a_sync_rule_to_a_copy_of_its_owner_column,
