@@ -2,26 +2,42 @@
 //!
 //! A move costs its database a pause, so it takes a large gap that has lasted. Each measure moves
 //! the databases that matter to it and little to the others, so the three don't undo each other.
+//!
+//! Edges differ, so none is given more than it has room for. One that is still strained after it has
+//! lent what groups it could is relieved of databases first.
+
+mod room;
 
 use crate::Control;
 use crate::evacuation::emptying::batches;
 use crate::layout::{GroupState, Layout};
 use crate::moves::Mover;
 use crate::survey::Survey;
+use room::Rooms;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::home::{DatabaseInfo, GroupRoute, GroupStatus};
-use tidewater_model::{DbId, Result};
+use tidewater_model::{DbId, NodeId, Result};
 
 /// How long a gap must last.
-pub const UNEVEN_FOR: Duration = Duration::from_secs(15);
+const UNEVEN_FOR: Duration = Duration::from_secs(15);
+/// The same for a gap in load. A group's rate of requests shows a burst for up to 20 s after its end.
+const UNEVENLY_LOADED_FOR: Duration = Duration::from_secs(26);
+/// The same for an edge's strain, which has lasted for seconds before the edge reports it.
+const STRAINED_FOR: Duration = Duration::from_secs(6);
 /// A gap counts only if it is this share of the region's mean, as well as a measure's own least.
 const TOLERANCE: f64 = 0.5;
 /// How many databases one shift looks at.
 const CANDIDATES: u32 = 5000;
 const BUSIEST: u32 = 250;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Reason {
+    Relief,
+    Uneven(Measure),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Measure {
     Load,
     Size,
@@ -57,14 +73,55 @@ impl Measure {
 /// Up to `amount` of a measure should go from one group to another.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Shift {
-    from: GroupRoute,
-    to: GroupRoute,
-    measure: Measure,
+    pub from: GroupRoute,
+    pub to: GroupRoute,
+    reason: Reason,
     amount: f64,
+    /// The most requests in a second that the other has room for.
+    most_calls: f64,
 }
 
-/// The most important comes first. Nothing is planned while the region is changing or unwell.
-pub fn plan(layout: &Layout, survey: &Survey, region: &str) -> Vec<Shift> {
+/// Remembers since when each edge has had too much. It does no I/O.
+#[derive(Default)]
+pub struct Balancer(BTreeMap<String, BTreeMap<(NodeId, Reason), Duration>>);
+
+impl Balancer {
+    /// The shifts that have been called for in every round for long enough. The most important comes first.
+    pub fn due(
+        &mut self,
+        layout: &Layout,
+        survey: &Survey,
+        region: &str,
+        now: Duration,
+    ) -> Vec<Shift> {
+        let rooms = Rooms::new(layout, survey, region);
+        let mut shifts = rooms.relief(layout, region);
+        shifts.extend(even_out(layout, survey, region, &rooms));
+        let key = |shift: &Shift| (rooms.leader(&shift.from), shift.reason);
+        let since = self.0.entry(region.into()).or_default();
+        *since =
+            shifts.iter().map(key).map(|key| (key, *since.get(&key).unwrap_or(&now))).collect();
+        shifts.retain(|shift| {
+            now - since[&key(shift)]
+                >= match shift.reason {
+                    Reason::Relief => STRAINED_FOR,
+                    Reason::Uneven(Measure::Load) => UNEVENLY_LOADED_FOR,
+                    Reason::Uneven(_) => UNEVEN_FOR,
+                }
+        });
+        // A gap that no move can close must last all over again before the next try.
+        shifts.iter().for_each(|shift| _ = since.remove(&key(shift)));
+        shifts
+    }
+
+    /// After moves, what was seen before them counts no longer.
+    pub fn forget(&mut self, region: &str) {
+        self.0.remove(region);
+    }
+}
+
+/// Nothing is planned while the region is changing or unwell.
+fn even_out(layout: &Layout, survey: &Survey, region: &str, rooms: &Rooms) -> Vec<Shift> {
     let well = layout.groups_in(region).map(|group| {
         let status = &survey.groups.get(&group.route.group)?.status;
         let calm = group.settled
@@ -73,12 +130,20 @@ pub fn plan(layout: &Layout, survey: &Survey, region: &str) -> Vec<Shift> {
         (calm && status.healthy.len() == status.members.len()).then_some((&group.route, status))
     });
     let Some(groups) = well.collect::<Option<Vec<_>>>() else { return Vec::new() };
-    let by = |measure| shifts_by(measure, &groups);
+    let by = |measure| {
+        let mut shifts = shifts_by(measure, &groups, |route| rooms.may_take(route));
+        rooms.limit(&mut shifts);
+        shifts
+    };
     [Measure::Load, Measure::Size, Measure::Count].into_iter().flat_map(by).collect()
 }
 
 /// Groups that share a leader share its capacity, so each should have less.
-fn shifts_by(measure: Measure, groups: &[(&GroupRoute, &GroupStatus)]) -> Vec<Shift> {
+fn shifts_by(
+    measure: Measure,
+    groups: &[(&GroupRoute, &GroupStatus)],
+    may_take: impl Fn(&GroupRoute) -> bool,
+) -> Vec<Shift> {
     let mut leaders = BTreeMap::<_, (f64, f64)>::new();
     for (route, status) in groups {
         let (count, sum) = leaders.entry(route.members[0]).or_default();
@@ -88,7 +153,8 @@ fn shifts_by(measure: Measure, groups: &[(&GroupRoute, &GroupStatus)]) -> Vec<Sh
     let total: f64 = groups.iter().map(|(_, status)| measure.of_group(status)).sum();
     let mean = total / leaders.len() as f64;
     let excess = groups.iter().map(|(r, status)| (measure.of_group(status) - mean * share(r), *r));
-    let mut excess: Vec<_> = excess.collect();
+    let mut excess: Vec<_> =
+        excess.filter(|(over, route)| *over > 0.0 || may_take(route)).collect();
     // Many small groups differ more by chance, while their leader's whole share can still be far off.
     let pairs = (groups.len() as f64 / leaders.len() as f64 / 2.0).max(1.0);
     let sums = leaders.values().map(|(_, sum)| *sum);
@@ -103,21 +169,22 @@ fn shifts_by(measure: Measure, groups: &[(&GroupRoute, &GroupStatus)]) -> Vec<Sh
     for _ in groups {
         excess.sort_by(|a, b| a.0.total_cmp(&b.0));
         let [(under, to), .., (over, from)] = &mut excess[..] else { break };
-        if *over - *under <= tolerated {
+        if *over - *under <= tolerated || *under >= 0.0 || *over <= 0.0 {
             break;
         }
         // Once databases have to move at all, narrower gaps are closed too.
         tolerated /= if shifts.is_empty() { 4.0 } else { 1.0 };
         let amount = over.min(-*under);
         (*over, *under) = (*over - amount, *under + amount);
-        shifts.push(Shift { from: from.clone(), to: to.clone(), measure, amount });
+        let (reason, most_calls) = (Reason::Uneven(measure), f64::MAX);
+        shifts.push(Shift { from: from.clone(), to: to.clone(), reason, amount, most_calls });
     }
     shifts
 }
 
 /// Takes the databases that fit in the amount. One that is larger would only move the problem.
-fn choose(shift: &Shift, mut candidates: Vec<DatabaseInfo>) -> Vec<Mover> {
-    let measure = shift.measure;
+pub fn choose(shift: &Shift, mut candidates: Vec<DatabaseInfo>) -> Vec<DatabaseInfo> {
+    let measure = shift.reason.measure();
     if measure != Measure::Load {
         let load: f32 = candidates.iter().map(|info| info.requests_per_second).sum();
         let quiet = (load / candidates.len() as f32).max(1.0);
@@ -127,26 +194,31 @@ fn choose(shift: &Shift, mut candidates: Vec<DatabaseInfo>) -> Vec<Mover> {
         Measure::Count => candidates.sort_by_key(|info| info.size_bytes),
         _ => candidates.sort_by(|a, b| measure.of_database(b).total_cmp(&measure.of_database(a))),
     }
-    let mut left = shift.amount;
+    let (mut left, mut room) = (shift.amount, shift.most_calls);
     candidates.retain(|info| {
-        let amount = measure.of_database(info);
+        let (amount, calls) = (measure.of_database(info), Measure::Load.of_database(info));
         let worth_it = measure == Measure::Count || amount >= shift.amount / f64::from(CANDIDATES);
-        let taken = worth_it && amount <= left;
-        left -= if taken { amount } else { 0.0 };
+        // A strained edge is better rid of a little too much than of nothing.
+        let fits = amount <= left || shift.reason == Reason::Relief && left > 0.0;
+        let taken = worth_it && fits && calls <= room;
+        if taken {
+            (left, room) = (left - amount, room - calls);
+        }
         taken
     });
-    candidates.iter().map(Mover::from).collect()
+    candidates
 }
 
 impl Control {
-    /// Carries out the shifts of the first measure that finds something to move.
+    /// Carries out the shifts of the first reason that finds something to move.
     pub(crate) async fn shift(&self, shifts: &[Shift]) -> Result<()> {
         let mut begun = None;
         for shift in shifts {
-            if begun.is_some_and(|measure| measure != shift.measure) {
+            if begun.is_some_and(|reason| reason != shift.reason) {
                 break;
             }
-            let movers = choose(shift, self.candidates(shift).await?);
+            let chosen = choose(shift, self.candidates(shift).await?);
+            let movers = Vec::from_iter(chosen.iter().map(Mover::from));
             if movers.is_empty() {
                 continue;
             }
@@ -155,13 +227,13 @@ impl Control {
                 let errors = self.move_batch(&shift.from, &shift.to, &batch).await?;
                 errors.into_iter().next().map_or(Ok(()), Err)?;
             }
-            begun = Some(shift.measure);
+            begun = Some(shift.reason);
         }
         Ok(())
     }
 
     async fn candidates(&self, shift: &Shift) -> Result<Vec<DatabaseInfo>> {
-        if shift.measure != Measure::Load {
+        if shift.reason.measure() != Measure::Load {
             return self.list_group(&shift.from, DbId::default(), CANDIDATES).await;
         }
         self.busiest_in(&shift.from, BUSIEST).await
@@ -171,7 +243,7 @@ impl Control {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tidewater_model::{GroupId, NodeId};
+    use tidewater_model::GroupId;
 
     /// Each group is given as its leader and its requests a second.
     fn shifts(loads: &[(u32, f32)]) -> Vec<Shift> {
@@ -181,7 +253,7 @@ mod tests {
             (GroupRoute { group: GroupId(id), region: "oslo".into(), members }, status)
         };
         let groups: Vec<_> = (0..).zip(loads).map(group).collect();
-        shifts_by(Measure::Load, &groups.iter().map(|(a, b)| (a, b)).collect::<Vec<_>>())
+        shifts_by(Measure::Load, &groups.iter().map(|(a, b)| (a, b)).collect::<Vec<_>>(), |_| true)
     }
 
     fn moved(shift: &Shift, loads: &[f32]) -> Vec<u64> {

@@ -5,7 +5,7 @@
 //! safe beside a former driver's, because each write to the catalog names the state it builds on.
 
 use crate::Control;
-use crate::balance::{self, Shift};
+use crate::balance::{Balancer, Shift};
 use crate::distances::Distances;
 use crate::layout::{GroupState, Layout, NodeState, RegionState};
 use crate::placement::{Change, Placement};
@@ -119,7 +119,8 @@ struct Driver {
     failed: BTreeMap<Job, (String, Duration)>,
     down: TrueSince<NodeId>,
     wrongly_led: TrueSince<GroupId>,
-    uneven: TrueSince<String>,
+    balancer: Balancer,
+    began: Instant,
     distances: Distances,
     /// How many rows releases had changed in each group, when that was last noted.
     noted_rows: BTreeMap<GroupId, u64>,
@@ -173,7 +174,8 @@ impl Driver {
             failed: BTreeMap::new(),
             down: TrueSince(BTreeMap::new()),
             wrongly_led: TrueSince(BTreeMap::new()),
-            uneven: TrueSince(BTreeMap::new()),
+            balancer: Balancer::default(),
+            began: Instant::now(),
             distances: Distances::default(),
             noted_rows: BTreeMap::new(),
         }
@@ -264,8 +266,13 @@ impl Driver {
         up.retain(|node| survey.nodes.get(node).is_none_or(|it| !it.has_hung_disk));
         let down = layout.active_edges().filter(|node| layout.is_needed(node.id));
         let down = down.map(|node| node.id).filter(|node| !up.contains(node));
-        let mut gone =
-            self.down.lasting(down, Duration::from_secs(config.edge.replace_after_seconds));
+        let patience = Duration::from_secs(config.edge.replace_after_seconds);
+        let mut gone = self.down.lasting(down, patience);
+        // An edge that stands aside gets no new seat, and loses those that it has if that lasts.
+        for (node, ailment) in survey.ailments().filter(|(_, it)| it.fault.is_for_a_spare()) {
+            up.remove(&node);
+            gone.extend((ailment.lasted >= patience).then_some(node));
+        }
         let missed = std::mem::take(&mut *self.control.0.driver.missed.lock());
         gone.extend(missed.into_iter().filter(|node| self.down.0.contains_key(node)));
         // A written-off group stays on the disks that have its last writes.
@@ -299,9 +306,13 @@ impl Driver {
             let usurped = led.leader != wanted[0] && led.status.healthy.contains(&wanted[0]);
             (usurped || set(wanted) != set(&led.status.members)).then_some(*id)
         });
-        let wrongly_led = self.wrongly_led.lasting(wrongly_led, LEADER_GRACE).into_iter();
-        let wrongly_led =
-            wrongly_led.map(|id| Job::SetMembers(id, layout.groups[&id].route.members.clone()));
+        let wrongly_led = self.wrongly_led.lasting(wrongly_led, LEADER_GRACE);
+        // A member that stands aside, or has lent the group, leads no sooner for being asked in every round.
+        let is_declined = |id: &GroupId| survey.declines_groups(layout.groups[id].route.members[0]);
+        self.wrongly_led.0.retain(|id, _| !(wrongly_led.contains(id) && is_declined(id)));
+        let wrongly_led = wrongly_led
+            .into_iter()
+            .map(|id| Job::SetMembers(id, layout.groups[&id].route.members.clone()));
         let is_dead = |id| layout.nodes.get(id).is_some_and(|node| node.state == NodeState::Dead);
         // Dead nodes that return together need each other, to give up what they hold.
         let waiting = survey.nodes.iter().filter(|(node, status)| {
@@ -329,17 +340,16 @@ impl Driver {
     }
 
     fn shifts(&mut self, layout: &Layout, survey: &Survey) -> BTreeMap<String, Vec<Shift>> {
-        let is_calm =
-            |region: &&String| !self.running.contains_key(&Job::Balance((*region).clone()));
-        let regions = layout.regions.keys().filter(is_calm);
-        let shift = |region: &String| (region.clone(), balance::plan(layout, survey, region));
-        let mut shifts: BTreeMap<_, _> =
-            regions.map(shift).filter(|(_, s)| !s.is_empty()).collect();
-        let lasting = self.uneven.lasting(shifts.keys().cloned(), balance::UNEVEN_FOR);
-        // A gap that no move can close must last all over again before the next try.
-        self.uneven.0.retain(|region, _| !lasting.contains(region));
-        shifts.retain(|region, _| lasting.contains(region));
-        shifts
+        let mut all = BTreeMap::new();
+        for region in layout.regions.keys() {
+            if self.running.contains_key(&Job::Balance(region.clone())) {
+                self.balancer.forget(region);
+            } else {
+                let shifts = self.balancer.due(layout, survey, region, self.began.elapsed());
+                all.extend((!shifts.is_empty()).then(|| (region.clone(), shifts)));
+            }
+        }
+        all
     }
 
     fn start(&mut self, jobs: &BTreeSet<Job>, layout: &Layout, material: Material) {

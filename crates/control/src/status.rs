@@ -550,6 +550,7 @@ impl Findings<'_> {
                 "restore its link to the lake, or the store, before writes are refused",
             );
         }
+        status.fitness.iter().for_each(|it| self.check_fitness(node, it));
         if status.has_hung_disk {
             let what = format!("the disk of {name} hangs");
             self.problem(what, format!("check it, and see that {} has a spare", node.region));
@@ -792,6 +793,7 @@ impl Findings<'_> {
     }
 }
 
+mod ailments;
 mod clocks;
 mod disputes;
 mod headroom;

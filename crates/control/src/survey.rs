@@ -5,6 +5,7 @@ use crate::layout::Layout;
 use futures::future::{join, join_all};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_catalog::Timeouts;
+use tidewater_model::fitness::Ailment;
 use tidewater_model::home::{GroupCall, GroupReply, GroupStatus, NodeCall, NodeStatus};
 use tidewater_model::{GroupId, NodeId, Result, Timestamp};
 use tidewater_net::Service;
@@ -19,6 +20,17 @@ pub struct Survey {
 }
 
 impl Survey {
+    pub fn ailments(&self) -> impl Iterator<Item = (NodeId, Ailment)> {
+        let fitness = self.nodes.iter().filter_map(|(id, it)| Some((*id, it.fitness.as_ref()?)));
+        fitness.flat_map(|(id, it)| it.ailments.iter().map(move |ailment| (id, *ailment)))
+    }
+
+    /// Whether an edge leaves groups that it should lead to others, for reasons of its own.
+    pub fn declines_groups(&self, node: NodeId) -> bool {
+        let fitness = self.nodes.get(&node).and_then(|it| it.fitness.as_ref());
+        fitness.is_some_and(|it| it.lent_groups > 0 || !it.ailments.is_empty())
+    }
+
     pub fn lag_seconds(&self, led: &LeaderReport) -> f64 {
         led.status.oldest_unconfirmed.map_or(0.0, |time| self.at.since(time).as_secs_f64())
     }

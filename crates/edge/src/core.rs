@@ -61,7 +61,7 @@ pub struct Core {
     is_log_short: bool,
     local: LocalGroups,
     /// Only the first loop keeps it, and says in `failing_disk` what it has found.
-    reliability: Reliability,
+    pub(crate) reliability: Reliability,
     failing_disk: Tally,
     /// What the chunks of large writes hold of the node's budget of memory, until the last has come.
     staged_bytes: Tally,
@@ -493,6 +493,7 @@ impl Core {
         self.env.log_memory.upkeep(self.env.now.steady, |(group, id)| {
             self.groups.get(&group).is_some_and(|it| it.replica.state.staged.contains_key(&id))
         });
+        self.report_room();
         self.tend_inheritances();
         self.pace_handovers(self.env.raft.has_abdicated());
         self.tend_purge();
@@ -596,6 +597,7 @@ impl Core {
             buffer_cap_bytes: self.env.config.buffer_bytes,
             disk_free_bytes: self.env.room.disk_free,
             has_hung_disk: self.env.raft.unfit() == Some(Unfit::HungDisk),
+            fitness: self.fitness(),
             residue: self.residue(),
             parted: Some(Since::always(self.parted.clone())),
             heard: heard.max().unwrap_or_default(),

@@ -1,9 +1,16 @@
-//! Tells a balancer whether clients would do better at another edge.
+//! Tells a balancer whether clients would do better at another edge, and Raft what it needs for its verdicts.
 
-use crate::Core;
+use crate::{Core, Reply};
 use std::time::Duration;
+use tidewater_model::fitness::EdgeFitness;
+use tidewater_model::home::{GroupReply, Refusal, is_overloaded};
+use tidewater_model::updates::Since;
 use tidewater_model::{Code, GroupId, Result};
-use tidewater_replication::Unfit;
+use tidewater_replication::relief::Answers;
+use tidewater_replication::{FIRST_LOOP, Unfit};
+
+/// An answer that has taken longer counts against an edge that is out of CPU.
+const LATE_ANSWER: Duration = Duration::from_millis(25);
 
 /// What one loop has to say on that, or several together.
 #[derive(Clone, Copy)]
@@ -57,6 +64,35 @@ impl Core {
             is_in_doubt: homes.any(|id| raft.is_in_doubt(*id)),
             lacks_lease: self.lease_left() == Some(Duration::ZERO),
         }
+    }
+
+    /// The node's, which the first loop gives.
+    pub(crate) fn fitness(&self) -> Option<Since<5, EdgeFitness>> {
+        let (raft, now) = (&self.env.raft, self.env.now.steady);
+        let mut fitness = (raft.loop_id() == FIRST_LOOP).then(|| raft.fitness())?;
+        fitness.ailments.extend(self.reliability.ailment(now));
+        Since::new(raft.cluster_version(), fitness)
+    }
+
+    /// Every loop measures the same disk, so the first speaks for all.
+    pub(crate) fn report_room(&mut self) {
+        if self.env.raft.loop_id() == FIRST_LOOP {
+            let left = self.env.room.left_on_disk();
+            self.env.raft.note_room(left, self.env.config.disk_reserve_bytes);
+        }
+    }
+
+    /// Takes the reply to any call, and how long that took. Only those to clients' statements count.
+    pub fn note_reply(&mut self, reply: &Reply, took: Duration) {
+        self.env.raft.note_answers(match reply {
+            Ok(GroupReply::Sql(_)) => {
+                Answers { served: 1, late: (took > LATE_ANSWER).into(), refused: 0 }
+            }
+            Err(Refusal::Failed(error)) if is_overloaded(error) => {
+                Answers { refused: 1, ..Answers::default() }
+            }
+            _ => return,
+        });
     }
 
     pub fn note_lost_packets(&mut self) {

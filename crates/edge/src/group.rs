@@ -208,12 +208,21 @@ impl Group {
     pub fn receive(&mut self, env: &mut Env, from: NodeId, body: Body) {
         let id = self.replica.id;
         match body {
+            // A member that is sent nothing can't run out of room for it.
+            Body::Shortage(_) if env.raft.goes_without(id, from) => {
+                env.room.report(id, from, AMPLE_ROOM, env.now.steady);
+            }
+            Body::Headroom(_) if env.raft.goes_without(id, from) => {
+                env.room.report_headroom(id, from, AMPLE_ROOM, env.now.steady);
+            }
+            Body::ShortOfMemory | Body::Behind(true) if env.raft.goes_without(id, from) => {}
             Body::Shortage(left) => env.room.report(id, from, left, env.now.steady),
             Body::Headroom(left) => env.room.report_headroom(id, from, left, env.now.steady),
             Body::ShortOfMemory => env.room.report_memory(id, env.now.steady),
             Body::Behind(is_behind) => env.room.report_behind(id, from, is_behind, env.now.steady),
-            // It could free no memory, so its leader must go on without it.
-            Body::WantsMemory(_) if env.raft.unfit() == Some(Unfit::HungDisk) => {}
+            // It could free no memory, or would never get the write, so its leader must go on without it.
+            Body::WantsMemory(_)
+                if env.raft.unfit() == Some(Unfit::HungDisk) || env.raft.has_full_disk() => {}
             Body::WantsMemory(request) => {
                 let answer =
                     request.map(|(item, bytes)| (item, env.ask_for_memory((id, item), bytes)));

@@ -4,6 +4,7 @@
 //! no other member can, so that requests are served from a sound disk.
 
 use std::time::Duration;
+use tidewater_model::fitness::{Ailment, Fault};
 
 /// Errors count as going on once this many looks at the disk have found new ones.
 const BAD_LOOKS: u32 = 3;
@@ -31,5 +32,14 @@ impl Reliability {
             self.bad_looks = 0;
         }
         self.bad_looks >= BAD_LOOKS
+    }
+
+    pub fn ailment(&self, now: Duration) -> Option<Ailment> {
+        let (fault, quiet_for) = (Fault::FailingReads, now.saturating_sub(self.last_bad_look));
+        (self.bad_looks >= BAD_LOOKS).then_some(Ailment {
+            fault,
+            lasted: Duration::ZERO,
+            quiet_for,
+        })
     }
 }

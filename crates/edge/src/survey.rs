@@ -56,6 +56,7 @@ fn join(all: &mut NodeStatus, part: NodeStatus) {
         residue,
         has_shipped,
         parted,
+        fitness,
     } = part;
     merge(&mut all.groups, groups, |it| *it);
     merge(&mut all.leading, leading, |it| *it);
@@ -76,6 +77,8 @@ fn join(all: &mut NodeStatus, part: NodeStatus) {
     either(&mut all.granted_lease, granted_lease, Ord::min);
     either(&mut all.has_shipped, has_shipped, |a, b| a.map(|a| a || *b));
     either(&mut all.parted, parted, |a, b| if a.len() >= b.len() { a } else { b });
+    // Only the first loop gives it.
+    either(&mut all.fitness, fitness, |a, _| a);
     either(&mut all.purged, purged, join_purged);
     either(&mut all.residue, residue, |a, b| {
         a.map(|mut a| {

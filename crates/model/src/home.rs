@@ -474,6 +474,8 @@ pub struct NodeStatus {
     /// The names of the replicas that it has set aside in `parted/`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub parted: Option<Since<3, Vec<String>>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fitness: Option<Since<5, crate::fitness::EdgeFitness>>,
 }
 
 /// A group of which other members hold another history, while nothing shows which is the later.

@@ -7,6 +7,7 @@ pub mod clock;
 pub mod config;
 pub mod erasure;
 pub mod error;
+pub mod fitness;
 pub mod follow;
 pub mod home;
 pub mod hosts;

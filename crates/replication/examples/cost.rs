@@ -33,6 +33,7 @@ impl Disk for Nowhere {
     fn free_bytes(&self) -> io::Result<u64> { Ok(u64::MAX) }
     fn read_errors(&self) -> u64 { 0 }
     fn oldest_call(&self) -> Option<u64> { None }
+    fn probe(&self) -> io::Result<Duration> { Ok(Duration::ZERO) }
 }
 
 #[rustfmt::skip]

@@ -11,6 +11,7 @@ use crate::codec::{Reader, put, put_entries};
 use crate::contacts::ClockNote;
 use crate::log::Entry;
 use crate::message::{Ack, Append, Message, Sender};
+use crate::vitals::Vitals;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_model::GroupId;
@@ -30,6 +31,8 @@ enum Part {
     /// A group, a sender and a message follow, in MessagePack.
     Other,
     End(ClockNote),
+    /// The sender's [`Vitals`] follow, in MessagePack.
+    Vitals(Since<5, ()>),
 }
 
 pub(crate) struct Batch {
@@ -73,6 +76,14 @@ impl Batch {
         put_entries(&mut self.bytes, entries);
     }
 
+    pub fn add_vitals(&mut self, vitals: Since<5, &Vitals>) {
+        // The batch may have been begun under an earlier version.
+        if self.fixed.is_some() {
+            self.put(&Part::Vitals(vitals.map(drop)));
+            put(&mut self.bytes, &vitals);
+        }
+    }
+
     pub fn seal(mut self, note: ClockNote) -> Bytes {
         if self.fixed.is_some() {
             self.put(&Part::End(note));
@@ -92,6 +103,7 @@ impl Batch {
 #[expect(clippy::large_enum_variant, reason = "each is taken apart at once")]
 pub(crate) enum Read {
     Message(GroupId, Sender, Message, Vec<Entry>),
+    Vitals(Box<Vitals>),
     End(ClockNote),
 }
 
@@ -115,6 +127,7 @@ impl<'a> BatchReader<'a> {
                 Part::Append(group, of, append) => (group, brief(of), Message::Append(append)),
                 Part::Ack(group, of, ack) => (group, brief(of), Message::Ack(ack)),
                 Part::Other => reader.take()?,
+                Part::Vitals(_) => return reader.take().map(Read::Vitals),
                 Part::End(note) => return Some(Read::End(note)),
             },
             false => match reader.take()? {

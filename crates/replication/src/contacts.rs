@@ -1,9 +1,11 @@
 //! What a node knows of each peer, whatever groups they share: the round trip, whether their
 //! clocks agree, and what the peer says of itself.
 
+use crate::relief::{Peers, Vitals};
 use crate::{Now, timing};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::limits::CLOCK_SKEW;
 use tidewater_model::{NodeId, Timestamp};
@@ -63,6 +65,9 @@ struct Contact {
     /// What it last said of itself.
     lateness: u8,
     condition: Condition,
+    vitals: Option<Arc<Vitals>>,
+    /// When it is next told this node's.
+    vitals_due_at: Duration,
 }
 
 #[derive(Clone, Default)]
@@ -76,6 +81,7 @@ pub(crate) struct Contacts {
     /// What they are told of this node.
     pub own_lateness: u8,
     pub own_condition: Condition,
+    own_vitals: Vitals,
 }
 
 impl Contacts {
@@ -103,6 +109,25 @@ impl Contacts {
             lateness: self.own_lateness,
             condition: self.own_condition,
         }
+    }
+
+    /// Peers hear at once of what changes who leads or who is sent entries.
+    pub fn set_own_vitals(&mut self, vitals: Vitals) {
+        let (before, now) = (std::mem::replace(&mut self.own_vitals, vitals), &self.own_vitals);
+        let room = |it: &Vitals| (it.is_full, it.has_ample_room);
+        if room(&before) != room(now) || before.lent != now.lent {
+            self.peers.values_mut().for_each(|it| it.vitals_due_at = Duration::ZERO);
+        }
+    }
+
+    pub fn vitals_if_due(&mut self, to: NodeId, now: Now) -> Option<&Vitals> {
+        let peer = self.peers.get_mut(&to).filter(|it| now.steady >= it.vitals_due_at)?;
+        peer.vitals_due_at = now.steady + timing::CLOCK_NOTE;
+        Some(&self.own_vitals)
+    }
+
+    pub fn hear_vitals(&mut self, from: NodeId, vitals: Box<Vitals>) {
+        self.peers.entry(from).or_default().vitals = Some(vitals.into());
     }
 
     /// Returns whether what is known of the peer's clock has changed.
@@ -167,9 +192,25 @@ impl Contacts {
     }
 
     /// `None` unless the peer has been heard in the last second.
+    fn heard(&self, node: NodeId) -> Option<&Contact> {
+        let peer = self.peers.get(&node).filter(|it| it.best_round_trip.is_some());
+        peer.filter(|it| it.silent_windows < timing::SILENT_WINDOWS)
+    }
+
     pub fn condition(&self, node: NodeId) -> Option<Condition> {
-        let peer = self.peers.get(&node).filter(|it| it.best_round_trip.is_some())?;
-        (peer.silent_windows < timing::SILENT_WINDOWS).then_some(peer.condition)
+        Some(self.heard(node)?.condition)
+    }
+
+    pub fn vitals(&self, node: NodeId) -> Option<&Vitals> {
+        self.heard(node)?.vitals.as_deref()
+    }
+
+    pub fn is_nearby(&self, node: NodeId) -> bool {
+        self.heard(node).and_then(|it| it.best_round_trip).is_some_and(|it| it < timing::NEARBY)
+    }
+
+    pub fn vitals_of(&self, nodes: impl Iterator<Item = NodeId>) -> Peers<'_> {
+        nodes.filter_map(|node| Some((node, self.vitals(node)?))).collect()
     }
 
     /// In how many recent windows the peer says that even its best link was late.

@@ -34,7 +34,7 @@ pub(crate) struct Context {
 impl Context {
     /// Whether this node leads only the groups that no other member is able to take.
     pub fn avoids_leading(&self) -> bool {
-        self.avoids_leading || self.is_slow() || self.fitness.stalls.is_kept_out(self.fitness_at)
+        self.avoids_leading || self.is_slow() || self.fitness.is_ailing(self.fitness_at)
     }
 
     pub fn is_slow(&self) -> bool {
@@ -56,6 +56,10 @@ impl Context {
         change(&mut self.watch.lock());
         self.watch.note_change();
         self.follow_watch();
+    }
+
+    pub fn note_ousted(&mut self) {
+        self.change_watch(|it| it.fitness.stalls.note_ousted(it.now));
     }
 
     pub fn wake_by(&mut self, time: Duration) {

@@ -8,6 +8,7 @@ use crate::batch::{BatchReader, Read};
 use crate::contacts::ClockNote;
 use crate::log::Entry;
 use crate::message::{Message, Sender};
+use crate::vitals::Vitals;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -43,6 +44,7 @@ pub struct Post {
     pub(crate) messages: Vec<(GroupId, Sender, Message, Vec<Entry>)>,
     /// The batch's last part has it.
     pub(crate) note: Option<ClockNote>,
+    pub(crate) vitals: Option<Box<Vitals>>,
 }
 
 /// Clones agree with each other. Each remembers what it has looked up, so it seldom takes the lock.
@@ -99,7 +101,7 @@ impl Deal {
 
     /// Splits what a peer's `take_messages` gave. The parts may be late, doubled or out of order.
     pub fn sort(&mut self, from: NodeId, batch: &[u8], mut deliver: impl FnMut(Post)) {
-        let empty = |to| Post { to, from, messages: Vec::new(), note: None };
+        let empty = |to| Post { to, from, messages: Vec::new(), note: None, vitals: None };
         let (mut reader, mut post) = (BatchReader::new(batch), empty(FIRST_LOOP));
         post.note = loop {
             match reader.as_mut().and_then(BatchReader::read) {
@@ -116,6 +118,7 @@ impl Deal {
                     post.to = to;
                     post.messages.push((group, sender, message, entries));
                 }
+                Some(Read::Vitals(vitals)) => post.vitals = Some(vitals),
                 Some(Read::End(note)) => break Some(note),
                 None => {
                     tracing::warn!(%from, "dropped a Raft message that this release can't read");

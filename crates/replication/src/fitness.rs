@@ -5,21 +5,25 @@
 //! other. When all are equally slow, none stands out.
 //!
 //! Being busy is not being sick: work follows a group to its next leader. So lateness counts against a
-//! node only while it gets little done, and it stands aside only while two others can share its work.
+//! node only while it gets little done, and it stands aside only while two others can share its work. A busy
+//! node gives up only [the groups that fit elsewhere](crate::relief).
 //!
 //! Disks are compared too. One that is stuck counts as hung only in a group whose other members
 //! are a majority, have far quicker disks, and can take its clients. So the member with the
 //! quickest disk always stays, and so does a leader that no other could be elected to follow.
 
 use crate::contacts::{Condition, Contacts, Lateness};
+use crate::disk_faults::DiskFaults;
 use crate::disk_wait::DiskWait;
+use crate::relief::Relief;
 use crate::stalls::Stalls;
 use crate::steps::count;
 use crate::{Members, timing};
 use std::time::Duration;
+use tidewater_model::fitness::{Ailment, Fault};
 
 /// Of the last [`timing::LATENESS_WINDOWS`], a slow node's best link was late in this many or more.
-const SLOW_WINDOWS: u8 = 7;
+pub(crate) const SLOW_WINDOWS: u8 = 7;
 /// And that of most of its peers in no more than this.
 const PUNCTUAL_WINDOWS: u8 = 2;
 /// A hung disk's longest wait is over this many times that of its peers' disks.
@@ -53,6 +57,15 @@ pub(crate) fn can_be_spared(members: &Members, peers: &Contacts) -> bool {
     others.filter(|it| it.is_fit && it.disk_wait() < timing::STUCK_DISK).count() >= 2
 }
 
+/// Whether two of a group's other voters are there, and refuse nothing for overload. That they are late is no
+/// reason to go back to a node that keeps dropping out.
+pub(crate) fn can_carry_on(members: &Members, peers: &Contacts) -> bool {
+    let is_overrun =
+        |voter| peers.vitals(voter).and_then(|it| it.load).is_some_and(|it| it.refused > 0.0);
+    let others = members.voters.iter().filter(|voter| !is_overrun(**voter));
+    others.filter(|voter| peers.condition(**voter).is_some_and(|it| it.is_fit)).count() >= 2
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Fitness {
     is_warm: bool,
@@ -69,6 +82,8 @@ pub(crate) struct Fitness {
     pub stalls: Stalls,
     pub disk: DiskWait,
     pub has_hung_disk: bool,
+    pub disk_faults: DiskFaults,
+    pub relief: Relief,
 }
 
 impl Fitness {
@@ -94,11 +109,23 @@ impl Fitness {
         now < self.slow_until
     }
 
+    pub fn ailments(&self, now: Duration) -> impl Iterator<Item = Ailment> {
+        self.disk_faults
+            .ailments(now)
+            .chain(self.stalls.ailment(now))
+            .chain(self.relief.ailment(now))
+    }
+
+    /// Whether an ailment keeps it from leading.
+    pub fn is_ailing(&self, now: Duration) -> bool {
+        self.ailments(now).any(|it| it.fault != Fault::DropsOut) || self.stalls.is_kept_out(now)
+    }
+
     pub fn condition(&self, is_stopping: bool, now: Duration) -> Condition {
         Condition {
             disk_wait_ms: self.disk.longest().as_millis().try_into().unwrap_or(u32::MAX),
             is_fit: !is_stopping
-                && !self.stalls.is_kept_out(now)
+                && !self.is_ailing(now)
                 && self.verdict_but_for_disk(now).is_none(),
         }
     }
@@ -150,9 +177,6 @@ impl Fitness {
         if self.is_slow(now) && !can_be_spared && now >= self.faulted_at + timing::FRESH_FAULT {
             tracing::info!("this node serves again, as its peers can't spare it");
             self.slow_until = now;
-        }
-        if !can_be_spared {
-            self.stalls.let_back(now);
         }
         if now < self.window_ends {
             return;

@@ -9,7 +9,7 @@ use crate::{Now, timing};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewater_model::updates::ClusterVersion;
+use tidewater_model::updates::{ClusterVersion, Since};
 use tidewater_model::{GroupId, NodeId};
 
 #[derive(Default)]
@@ -96,9 +96,14 @@ impl Peers {
     pub fn take_batches(&mut self, watch: &Watch, now: Now) -> Vec<(NodeId, Bytes)> {
         let seal = |to| {
             let peer = self.peers.entry(to).or_default();
-            let note = watch.lock().contacts.note_for(to, now);
+            let mut batch = peer.batch.take().expect("it is addressed");
+            let contacts = &mut watch.lock().contacts;
+            let vitals = contacts.vitals_if_due(to, now);
+            if let Some(vitals) = vitals.and_then(|it| Since::new(self.cluster_version, it)) {
+                batch.add_vitals(vitals);
+            }
             peer.sent_at = now.steady;
-            (to, peer.batch.take().expect("it is addressed").seal(note))
+            (to, batch.seal(contacts.note_for(to, now)))
         };
         self.addressed.drain(..).map(seal).collect()
     }

@@ -76,6 +76,12 @@ pub const RELAPSE: Duration = ms(600_000);
 /// How long a node that has twice lost a group by a stall leads none. Each further time doubles it.
 pub const KEPT_OUT: Duration = ms(15_000);
 pub const LONGEST_KEPT_OUT: Duration = ms(480_000);
+/// The longest that a node's last shortage of CPU or of disk counts against it.
+pub const LONGEST_SPELL: Duration = ms(3_600_000);
+/// A fault that returns this soon after the node was trusted again has lasted all along.
+pub const SAME_FAULT: Duration = ms(120_000);
+/// A follower whose best round trip is longer is in another region, and is lent no group.
+pub const NEARBY: Duration = ms(10);
 
 /// A disk is stuck if one call to it has waited this long, in this window or the last.
 pub const STUCK_DISK: Duration = ms(3000);

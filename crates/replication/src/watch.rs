@@ -4,13 +4,16 @@
 //! whichever loop, is sealed from this one record, and every note that arrives goes into it. Groups read
 //! their loop's copy, which is renewed at the first tick after a verdict has changed.
 
-use crate::contacts::Contacts;
-use crate::fitness::{Fitness, Standing};
-use crate::timing;
+use crate::contacts::{ClockNote, Contacts};
+use crate::fitness::{Fitness, SLOW_WINDOWS, Standing};
+use crate::relief::{Answers, Cores, Seat, Vitals, Window};
+use crate::{Now, timing};
 use parking_lot::{Mutex, MutexGuard};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
+use tidewater_model::NodeId;
+use tidewater_model::updates::ClusterVersion;
 
 #[derive(Clone)]
 pub(crate) struct Watch(Arc<Shared>);
@@ -29,6 +32,11 @@ pub(crate) struct Watched {
     steady: Duration,
     /// Each loop's, as of its last heartbeat.
     pub reports: Vec<Report>,
+    /// What became of clients' calls in the present window, and how many reads of the device they needed.
+    pub answers: Answers,
+    pub reads: u32,
+    /// The highest that any loop has learned. One that has no group learns it here.
+    pub cluster_version: ClusterVersion,
 }
 
 /// How the node stands in one loop's groups. The catalog's is left out: it spans regions, and edges
@@ -39,12 +47,22 @@ pub(crate) struct Report {
     /// Whether any of them could spare this node, and whether any would do better without its disk.
     pub is_spared: bool,
     pub is_hung: bool,
+    /// Whether any of them could do without it, if not as well.
+    pub others_carry_on: bool,
+    /// Whether the other voters of any of them all have ample room, and whether they all read far more quickly.
+    pub others_have_room: bool,
+    pub is_slow_to_read: bool,
+    pub seats: Vec<Seat>,
+    /// Their other members.
+    pub peers: Vec<NodeId>,
 }
 
 impl Watch {
     pub fn new(contacts: Contacts, loops: usize, steady: Duration) -> Self {
         let (fitness, reports) = (Fitness::default(), vec![Report::default(); loops]);
-        let watched = Watched { contacts, fitness, now: Duration::ZERO, steady, reports };
+        let (now, answers, reads, cluster_version) = Default::default();
+        let watched =
+            Watched { contacts, fitness, now, steady, reports, answers, reads, cluster_version };
         Self(Arc::new(Shared { watched: Mutex::new(watched), changes: AtomicU64::new(0) }))
     }
 
@@ -72,6 +90,29 @@ impl Watched {
         }
     }
 
+    /// Takes what ends a peer's batch. Returns whether what is known of its clock has changed.
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        note: Option<ClockNote>,
+        vitals: Option<Box<Vitals>>,
+        time: Now,
+    ) -> bool {
+        self.fitness.stalls.note_heard(self.now);
+        vitals.into_iter().for_each(|vitals| self.contacts.hear_vitals(from, vitals));
+        note.is_some_and(|note| self.contacts.hear(from, &note, time))
+    }
+
+    pub fn end_window(&mut self, cores: Cores, span: Duration) {
+        let is_behind = self.reports.iter().any(|it| it.standings.contains(&Standing::Behind));
+        let is_lagging =
+            self.fitness.is_warm() && (is_behind || self.contacts.own_lateness >= SLOW_WINDOWS);
+        let answers = std::mem::take(&mut self.answers);
+        self.fitness.relief.note(Window { span, cores, answers, is_lagging });
+        self.fitness.disk_faults.reads_per_second =
+            std::mem::take(&mut self.reads) as f32 / span.as_secs_f32();
+    }
+
     pub fn review(&mut self, is_stopping: bool) {
         let Self { contacts, fitness, now, reports, .. } = self;
         let standings = Vec::from_iter(reports.iter().flat_map(|it| &it.standings).copied());
@@ -81,6 +122,20 @@ impl Watched {
         fitness.review_links(contacts, is_spare || reports.iter().any(|it| it.is_spared), *now);
         let is_hung = reports.iter().any(|it| it.is_hung) || is_spare && fitness.disk.is_stuck();
         fitness.review_disk(is_hung);
+        fitness.stalls.review(is_spare || reports.iter().any(|it| it.others_carry_on), *now);
+        let disk = &mut fitness.disk_faults;
+        disk.review_room(reports.iter().any(|it| it.others_have_room), is_spare, *now);
+        disk.review_reads(reports.iter().any(|it| it.is_slow_to_read), *now);
+
+        let seats = Vec::from_iter(reports.iter().flat_map(|it| &it.seats).cloned());
+        let peers = contacts.vitals_of(reports.iter().flat_map(|it| &it.peers).copied());
+        fitness.relief.review(&seats, &peers, *now);
+        contacts.set_own_vitals(Vitals {
+            has_ample_room: disk.has_ample_room(),
+            is_full: disk.is_full,
+            read_time: disk.read_time(),
+            ..fitness.relief.vitals(&seats, &peers, *now)
+        });
         contacts.own_condition = fitness.condition(is_stopping, *now);
     }
 }

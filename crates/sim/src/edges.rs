@@ -68,8 +68,6 @@ impl World {
         config.region = self.region_name(node);
         config.loops = self.rng.random_range(1..=MOST_LOOPS);
         let _span = tracing::info_span!("edge", %node).entered();
-        // A start that can read nothing loses the whole disk, which may happen only to the victim.
-        self.edge(node).disk.fail_reads(false);
         match Core::open(config, Arc::new(self.edge(node).disk.clone()), self.edge_time(node)) {
             Ok(cores) => {
                 let (deal, count) = (cores[FIRST_LOOP].deal(), cores.len());
@@ -86,6 +84,11 @@ impl World {
                 (0..count).for_each(|id| self.wake_loop(node, id, self.now));
                 self.keep_renewing_lease(self.process(node));
                 self.keep_measuring_time(self.process(node), Default::default());
+            }
+            Err(_) if self.edge(node).disk.probe().is_err() => {
+                reached("edge: refused to start while its reads fail");
+                self.kill(node);
+                self.after(ms(500), move |world| world.start(node));
             }
             Err(error) => self.stop_edge(node, &error),
         }

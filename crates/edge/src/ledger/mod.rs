@@ -194,15 +194,16 @@ impl Ledger {
         folder: &str,
         mut visit: impl FnMut(Frame),
     ) -> Result<(), Unreadable> {
-        let (file, mut at) = (damage::unless_lost(disk.open(&self.path(folder)))?, 0);
+        let (file, mut at) =
+            (damage::unless_lost(damage::open_surely(disk, &self.path(folder)))?, 0);
         while at < self.bytes {
             let (file, mut length) = (file.as_deref().ok_or(Unreadable::Damaged)?, [0; 4]);
-            damage::read_around(file, &mut length, at)?;
+            damage::read_surely(disk, file, &mut length, at)?;
             let (start, length) = (at + 4, u64::from(u32::from_le_bytes(length)));
             at =
                 Some(start + length).filter(|end| *end <= self.bytes).ok_or(Unreadable::Damaged)?;
             let mut frame = vec![0; length as usize];
-            damage::read_around(file, &mut frame, start)?;
+            damage::read_surely(disk, file, &mut frame, start)?;
             visit(LEDGER.open(&frame)?);
         }
         Ok(())

@@ -3,6 +3,8 @@
 //! Neither is enough alone. Calls also queue at a process that hardly runs, and one that works for a
 //! few callers has no backlog to be late with.
 
+pub mod machine;
+
 use rustix::time::{ClockId, clock_gettime};
 use std::time::{Duration, Instant};
 

@@ -1,5 +1,6 @@
 //! What other threads may know of the cores without waiting for a turn.
 
+use super::effort::machine::Machine;
 use crate::{Core, Health};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -12,7 +13,10 @@ use tidewater_replication::FIRST_LOOP;
 const STALE_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
-pub struct Facts(Arc<[Mutex<Shown>]>);
+pub struct Facts {
+    shown: Arc<[Mutex<Shown>]>,
+    pub machine: Arc<Machine>,
+}
 
 struct Shown {
     at: Instant,
@@ -40,31 +44,36 @@ impl Shown {
 
 impl Facts {
     pub fn of(cores: &[Core]) -> Self {
-        Self(cores.iter().map(|core| Mutex::new(Shown::of(core))).collect())
+        let shown = cores.iter().map(|core| Mutex::new(Shown::of(core))).collect();
+        Self { shown, machine: Arc::new(Machine::of(&cores[FIRST_LOOP])) }
     }
 
     pub fn show(&self, core: &Core) {
         let (id, shown) = (core.env.raft.loop_id(), Shown::of(core));
-        *self.0[id].lock() = shown;
+        *self.shown[id].lock() = shown;
         if id == FIRST_LOOP {
             metrics::gauge!("tidewater_lease_seconds").set(self.lease_left());
         }
     }
 
     pub fn check_fitness(&self) -> Result<()> {
-        if self.0.iter().any(|shown| shown.lock().at.elapsed() >= STALE_AFTER) {
+        if self.shown.iter().any(|shown| shown.lock().at.elapsed() >= STALE_AFTER) {
             return Err(Code::Unavailable.error("this edge is stuck: check its CPU and its disk"));
         }
-        self.0.iter().map(|it| it.lock().health).reduce(Health::join).map_or(Ok(()), Health::check)
+        self.shown
+            .iter()
+            .map(|it| it.lock().health)
+            .reduce(Health::join)
+            .map_or(Ok(()), Health::check)
     }
 
     pub fn lease_left(&self) -> Duration {
-        let ends = self.0.iter().filter_map(|shown| shown.lock().lease_ends).min();
-        ends.unwrap_or_else(|| self.0[FIRST_LOOP].lock().own_lease_ends)
+        let ends = self.shown.iter().filter_map(|shown| shown.lock().lease_ends).min();
+        ends.unwrap_or_else(|| self.shown[FIRST_LOOP].lock().own_lease_ends)
             .saturating_sub(boot_clock())
     }
 
     pub fn copied(&self) -> Vec<GroupId> {
-        self.0.iter().flat_map(|shown| shown.lock().copied.clone()).collect()
+        self.shown.iter().flat_map(|shown| shown.lock().copied.clone()).collect()
     }
 }

@@ -10,7 +10,7 @@ use super::ways::Ways;
 use super::{lakes, sending};
 use crate::{Core, Output};
 use std::time::{Duration, Instant};
-use tidewater_model::home::GroupReply;
+use tidewater_model::home::{GroupCall, GroupReply};
 use tidewater_reactor::{Bell, Poller};
 use tidewater_replication::LoopId;
 use tokio::sync::oneshot;
@@ -163,6 +163,9 @@ impl Loop {
                 Request::Call(caller, from, (group, call)) => {
                     let (id, lease_ends) = self.callers.add(caller, self.core.env.now.steady);
                     self.core.start_lease(id, lease_ends);
+                    if matches!(call, GroupCall::Sql { .. }) {
+                        self.core.env.raft.note_call(group);
+                    }
                     self.core.queue_call(id, from, group, call);
                 }
                 Request::Abandon(door) => self.callers.abandon(door),
@@ -174,7 +177,10 @@ impl Loop {
         for input in self.inputs.drain(..) {
             match input {
                 Input::Raft(post) => self.core.raft_post(post),
-                Input::Read(read) => self.core.finish_read(read),
+                Input::Read(read) => {
+                    self.core.env.raft.note_read();
+                    self.core.finish_read(read);
+                }
                 Input::Finished(finished) => self.core.finish(finished),
                 Input::Front(front) => self.ways.open_front(front, poller),
                 Input::HandOver(done) => {
@@ -190,9 +196,11 @@ impl Loop {
         for output in self.core.take_outputs() {
             match output {
                 Output::Reply(id, reply) => {
+                    let took = self.core.env.since(self.callers.came_at(id));
+                    self.core.note_reply(&reply, took);
                     // Other calls, such as a listener's, may wait on purpose.
                     if matches!(reply, Ok(GroupReply::Sql(_))) {
-                        outside.meter.note_answer(self.core.env.since(self.callers.came_at(id)));
+                        outside.meter.note_answer(took);
                     }
                     if let Some((door, reply)) = self.callers.reply(&mut self.core, id, reply) {
                         outside.mailroom.reply(door, reply);

@@ -84,6 +84,9 @@ impl Server {
     /// Starts its thread, which may spawn tasks on the caller's runtime.
     pub fn start(crew: Arc<Crew>, arrivals: Mailbox<Loop>, outside: Outside) -> io::Result<()> {
         let (place, runtime) = (outside.lane.0.into(), tokio::runtime::Handle::current());
+        if place == 0 {
+            outside.facts.machine.keep_measuring()?;
+        }
         let run = move || {
             let _entered = runtime.enter();
             let (loops, effort, news) = Default::default();
@@ -242,6 +245,7 @@ impl Server {
         }
         let has_queue = self.has_queue();
         if let Some(reading) = self.outside.meter.note_turn(turn.clone(), calls, has_queue) {
+            self.outside.facts.machine.note(reading);
             self.crew.note(self.place, reading, turn.end - self.outside.started);
         }
     }

@@ -30,6 +30,7 @@ mod reseeds;
 mod residency;
 mod restarts;
 mod serving;
+mod sick_disks;
 mod stops;
 mod storage;
 mod sweeps;

@@ -10,6 +10,8 @@ mod calls;
 pub mod damage;
 mod handles;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the real disk")]
+mod probe;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the real disk")]
 mod real;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the real disk")]
 mod real_file;
@@ -19,7 +21,7 @@ pub use calls::OpenCall;
 pub use real::RealDisk;
 pub use simulated::SimDisk;
 
-use std::{io, ops::Range, os::fd::BorrowedFd, sync::Arc};
+use std::{io, ops::Range, os::fd::BorrowedFd, sync::Arc, time::Duration};
 
 pub trait Disk: Send + Sync + 'static {
     /// Fails with `NotFound` if there is no such file.
@@ -47,6 +49,9 @@ pub trait Disk: Send + Sync + 'static {
     fn read_errors(&self) -> u64;
     /// A number for the oldest call that has not returned, which no other call has. It never waits.
     fn oldest_call(&self) -> Option<u64>;
+
+    /// Reads a block that it has written itself, past the kernel's cache, and says how long that took.
+    fn probe(&self) -> io::Result<Duration>;
 
     /// A whole file, or `None` if there is none.
     fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>> {

@@ -2,16 +2,19 @@
 
 use super::calls::{Calls, OpenCall};
 use super::handles::Handles;
+use super::probe::Probe;
 use super::real_file::{ReadErrors, RealFile};
 use super::{Disk, File, folder_of};
+use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use std::path::{Path, PathBuf};
-use std::{fs, io, sync::Arc};
+use std::{fs, io, sync::Arc, time::Duration};
 
 /// Files that are kept open take this fraction of the process's descriptors, two each. Clients may take three quarters.
 const DESCRIPTOR_SHARE: u64 = 8;
+const PROBE: &str = "probe";
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 
 pub struct RealDisk {
@@ -21,6 +24,7 @@ pub struct RealDisk {
     read_errors: ReadErrors,
     calls: Calls,
     handles: Handles,
+    probe: Mutex<Option<Probe>>,
 }
 
 impl RealDisk {
@@ -33,8 +37,8 @@ impl RealDisk {
             rustix::fs::fstatfs(&root_handle).is_ok_and(|it| it.f_type as u32 == TMPFS_MAGIC);
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
         let handles = Handles::new((descriptors / DESCRIPTOR_SHARE / 2) as usize);
-        let (read_errors, calls) = Default::default();
-        Ok(Self { root, root_handle, is_in_memory, read_errors, calls, handles })
+        let (read_errors, calls, probe) = Default::default();
+        Ok(Self { root, root_handle, is_in_memory, read_errors, calls, handles, probe })
     }
 
     /// Shows [`Disk::oldest_call`] some reads that no thread waits in. It gives `None` while the disk
@@ -169,5 +173,19 @@ impl Disk for RealDisk {
 
     fn oldest_call(&self) -> Option<u64> {
         self.calls.oldest()
+    }
+
+    /// After an error its file is made anew, so that one bad block doesn't fail it for ever.
+    fn probe(&self) -> io::Result<Duration> {
+        let kept = self.probe.lock().take();
+        let mut probe = match kept {
+            Some(probe) => probe,
+            None => {
+                let file = self.open_with(PROBE, OFlags::RDWR | OFlags::CREATE)?;
+                self.remove(PROBE)?;
+                Probe::new(file)?
+            }
+        };
+        probe.read().inspect(|_| *self.probe.lock() = Some(probe))
     }
 }

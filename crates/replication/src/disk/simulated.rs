@@ -442,6 +442,13 @@ impl Disk for SimDisk {
     fn oldest_call(&self) -> Option<u64> {
         self.0.lock().hung_call
     }
+
+    fn probe(&self) -> io::Result<std::time::Duration> {
+        match self.0.lock().fails_reads {
+            true => Err(rustix::io::Errno::IO.into()),
+            false => Ok(std::time::Duration::ZERO),
+        }
+    }
 }
 
 struct SimFile {

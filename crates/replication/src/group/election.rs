@@ -82,7 +82,7 @@ impl RaftGroup {
         };
         let granted = is_current && is_free && self.floor_allows(from, campaign.last, cx);
         if granted && !campaign.pre_vote {
-            self.voted_for = Some(from);
+            (self.voted_for, self.has_lost_majority) = (Some(from), false);
             self.promised = Some((from, campaign.ballot));
             self.stand_down(self.term, cx);
             self.postpone_election(timing::ELECTION, Some(from), cx);

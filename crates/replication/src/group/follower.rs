@@ -52,6 +52,9 @@ impl RaftGroup {
         if append.term > self.term || !matches!(self.role, Role::Follower(_)) {
             self.stand_down(append.term, cx);
         }
+        if std::mem::take(&mut self.has_lost_majority) {
+            cx.note_ousted();
+        }
         (self.called_at, self.called_from) = (cx.now, LogId::end_of(append.term));
         self.meet(from, cx);
         let outcome = self.take_entries(append.previous, entries);

@@ -118,7 +118,7 @@ impl Leader {
 impl RaftGroup {
     pub(super) fn become_leader(&mut self, cx: &mut Context) {
         tracing::info!(group = %self.id, term = %self.term, "elected");
-        self.coming_back = None;
+        (self.coming_back, self.has_lost_majority) = (None, false);
         self.rounds.abandon();
         self.whole.clear();
         self.role = Role::Leader(Box::new(Leader {
@@ -236,6 +236,9 @@ impl RaftGroup {
         let (start, last) = (self.log.start().index, self.log.last().index);
         let mut has_more = false;
         for slot in 0..leader.progress.len() {
+            let Role::Leader(leader) = &self.role else { break };
+            let has_news = leader.progress[slot].sent < last;
+            let is_fed = has_news && !self.goes_without(leader.progress[slot].node, cx);
             let Role::Leader(leader) = &mut self.role else { break };
             let member = &mut leader.progress[slot];
             let from = member.sent.max(start);
@@ -243,7 +246,7 @@ impl RaftGroup {
             let window = cx.config.window_bytes.saturating_sub(in_flight);
             let previous = self.log.id_at(from).expect("nothing is sent that the log never had");
             let (mut to, node, is_shelved) = (from, member.node, from < self.log.shelved());
-            if from < last && window > 0 && member.sent >= start && member.stranded.is_none() {
+            if is_fed && window > 0 && member.sent >= start && member.stranded.is_none() {
                 // Every group may send one entry, so that one that is catching up starves no other.
                 let room = BATCH_BYTES.saturating_sub(cx.peers.batch_bytes(member.node) as u64);
                 let at_hand = if is_shelved {
@@ -290,6 +293,18 @@ impl RaftGroup {
         cx.now < member.counted_at + timing::QUORUM_SILENCE + cx.peers.round_trip(member.node) * 2
     }
 
+    /// Whether a member is sent no entries and no copy, since its disk is full and a majority that has room
+    /// answers. It is then of as much use as one that is down.
+    pub fn goes_without(&self, node: NodeId, cx: &Context) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        let is_full = |node| cx.peers.vitals(node).is_some_and(|it| it.is_full);
+        let will_do = |voter| match leader.member(voter) {
+            Some(it) => it.counts && self.has_answered_lately(it, cx) && !is_full(voter),
+            None => !cx.fitness.disk_faults.is_full,
+        };
+        is_full(node) && self.log.members().is_majority(will_do)
+    }
+
     pub(super) fn is_healthy(&self, node: NodeId, cx: &Context) -> bool {
         let Role::Leader(leader) = &self.role else { return false };
         leader.member(node).is_none_or(|member| {
@@ -306,6 +321,7 @@ impl RaftGroup {
             |voter| leader.member(voter).is_none_or(|it| self.has_answered_lately(it, cx));
         if !self.log.members().is_majority(answers) {
             count("lost_majority");
+            self.has_lost_majority = true;
             return self.resign(None, cx);
         }
         for slot in 0..leader.progress.len() {
@@ -324,12 +340,13 @@ impl RaftGroup {
 
     fn beat_for(&mut self, slot: usize, cx: &mut Context) {
         let Role::Leader(leader) = &self.role else { return };
-        let is_healthy = self.is_healthy(leader.progress[slot].node, cx);
+        let node = leader.progress[slot].node;
+        let (is_healthy, is_fed) = (self.is_healthy(node, cx), !self.goes_without(node, cx));
         let Role::Leader(leader) = &mut self.role else { return };
         let member = &mut leader.progress[slot];
         member.urgent = true;
         member.healthy_since = is_healthy.then(|| member.healthy_since.unwrap_or(cx.now));
-        if member.stranded.is_some_and(|remind_at| cx.now >= remind_at) {
+        if is_fed && member.stranded.is_some_and(|remind_at| cx.now >= remind_at) {
             member.stranded = Some(cx.now + timing::COPY_REMINDER);
             cx.events.push_back(Event::NeedsCopy { group: self.id, member: member.node });
         }

@@ -179,21 +179,44 @@ impl RaftGroup {
         self.successor(true, timing::HANDOVER_HEALTH, cx).filter(|_| !self.awaits_heir)
     }
 
+    /// Whether a follower could lead, and has been healthy for as long as `proof`.
+    fn is_able(&self, node: NodeId, proof: Duration, cx: &Context) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        self.log.members().voters.contains(&node)
+            && leader.member(node).is_some_and(|member| {
+                member.may_lead && member.healthy_since.is_some_and(|at| cx.now >= at + proof)
+            })
+    }
+
+    /// If this node leads, the followers that it could lend the group to.
+    pub fn able_neighbours(&self, cx: &Context) -> Option<Vec<NodeId>> {
+        let wanted = self.log.members().wanted.iter().copied();
+        let able =
+            wanted.filter(|it| self.is_able(*it, Duration::ZERO, cx) && cx.peers.is_nearby(*it));
+        matches!(self.role, Role::Leader(_)).then(|| able.collect())
+    }
+
     /// Who should lead instead, of those that have been healthy for as long as `proof`.
     pub fn successor(&self, is_fit: bool, proof: Duration, cx: &Context) -> Option<NodeId> {
-        let Role::Leader(leader) = &self.role else { return None };
         let members = self.log.members();
-        let is_able = |node: &NodeId| {
-            members.voters.contains(node)
-                && leader.member(*node).is_some_and(|member| {
-                    member.may_lead && member.healthy_since.is_some_and(|at| cx.now >= at + proof)
-                })
-        };
+        let is_able = |node: &NodeId| self.is_able(*node, proof, cx);
+        let has_lent =
+            |node: &NodeId| cx.peers.vitals(*node).is_some_and(|it| it.lent.contains(&self.id));
         if !is_fit {
-            members.wanted.iter().chain(&members.voters).copied().find(is_able)
+            members
+                .wanted
+                .iter()
+                .chain(&members.voters)
+                .copied()
+                .filter(is_able)
+                .min_by_key(has_lent)
+        } else if let Some(heir) = cx.fitness.relief.heir(self.id) {
+            Some(heir).filter(is_able)
         } else if members.wanted.contains(&cx.config.me) {
-            // While the first is away, the second leads, even if a longer log won the election.
-            members.wanted.iter().copied().take_while(|node| *node != cx.config.me).find(is_able)
+            // While the first is away, the second leads, even if a longer log won the election. But a
+            // group that has been lent stays where its lender found room.
+            let preferred = members.wanted.iter().copied().take_while(|node| *node != cx.config.me);
+            preferred.take_while(|node| !has_lent(node)).find(is_able)
         } else {
             let is_due = members.learners.is_empty()
                 || members.swap.is_some_and(|pair| pair.contains(&cx.config.me));

@@ -23,6 +23,7 @@ use crate::log::{Entry, Log};
 use crate::message::Message;
 use crate::shared_log::FrameNumber;
 use crate::steps::count;
+use crate::vitals::Vitals;
 use crate::{Base, Event, Index, LogId, Members, NotLeader, Status, timing};
 use descent::Descent;
 use dispute::Rivals;
@@ -71,6 +72,8 @@ pub(crate) struct RaftGroup {
     descent: Descent,
     rivals: Rivals,
     election_at: Duration,
+    /// It stopped leading because it heard no majority, and has neither voted nor led since.
+    has_lost_majority: bool,
     /// When a leader or a candidate last treated this node as a member, and where its log ended.
     called_at: Duration,
     called_from: LogId,
@@ -123,6 +126,7 @@ impl RaftGroup {
             descent: Descent::default(),
             rivals: Rivals::default(),
             election_at: cx.now,
+            has_lost_majority: false,
             called_at: cx.now,
             called_from: LogId::default(),
             whole: Vec::new(),
@@ -196,7 +200,7 @@ impl RaftGroup {
     fn stand_down(&mut self, term: Term, cx: &mut Context) {
         if term > self.term {
             if matches!(self.role, Role::Leader(_)) {
-                cx.change_watch(|it| it.fitness.stalls.note_ousted(it.now));
+                cx.note_ousted();
             }
             (self.term, self.voted_for, self.promised) = (term, None, None);
         }
@@ -336,6 +340,13 @@ impl RaftGroup {
 
     pub fn is_hung(&self, cx: &Context) -> bool {
         cx.fitness.is_hung_among(self.log.members(), &cx.peers)
+    }
+
+    /// Whether the other voters are a majority, and all say of themselves what passes the test.
+    pub fn are_all_others(&self, test: impl Fn(&Vitals) -> bool, cx: &Context) -> bool {
+        let (members, is_other) = (self.log.members(), |node| node != cx.config.me);
+        let mut others = members.voters.iter().copied().filter(|it| is_other(*it));
+        members.is_majority(is_other) && others.all(|it| cx.peers.vitals(it).is_some_and(&test))
     }
 
     fn is_sound(&self, cx: &Context) -> bool {

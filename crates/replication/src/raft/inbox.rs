@@ -13,8 +13,10 @@ use tidewater_model::{GroupId, NodeId, Term};
 
 impl Raft {
     /// Takes this loop's part of a peer's batch, from [`Deal::sort`](crate::Deal::sort).
-    pub fn receive(&mut self, Post { to, from, messages, note }: Post) {
+    pub fn receive(&mut self, Post { to, from, messages, note, vitals }: Post) {
         assert_eq!(to, self.id, "a post is for one loop");
+        // It comes first, since the messages may tell what a silence has cost this node.
+        let has_clock_news = self.cx.watch.lock().hear(from, note, vitals, self.time);
         for (group, sender, message, entries) in messages {
             if self.review_leaving(from, group, &sender, &message) == Admission::Drop {
                 continue;
@@ -25,7 +27,7 @@ impl Raft {
                 Some(Admission::GiveUp) => self.give_up(group),
             }
         }
-        if note.is_some_and(|note| self.cx.watch.lock().contacts.hear(from, &note, self.time)) {
+        if has_clock_news {
             self.cx.watch.note_change();
             self.cx.follow_watch();
         }

@@ -1,21 +1,25 @@
 //! All of one loop's groups: routes input to them, and gathers their output into one message for
 //! each peer and one addition to the shared log.
 
+mod fitness;
 mod inbox;
 mod purge;
 mod storage;
 
+pub use fitness::Gauges;
+
 use crate::contacts::Contacts;
 use crate::context::Context;
-use crate::fitness::{Fitness, Unfit, can_be_spared};
+use crate::fitness::Fitness;
 use crate::group::{RaftGroup, Word};
 use crate::log::{Log, Payload};
 use crate::peers::Peers;
+use crate::relief::Answers;
 use crate::shared_log::{FrameNumber, SharedLog, recover};
-use crate::watch::{Report, Watch};
+use crate::watch::Watch;
 use crate::{
-    Base, Config, Deal, Disk, Event, FIRST_LOOP, IncarnationId, LogId, LoopId, Members, NotLeader,
-    Now, Round, Status, timing,
+    Base, Config, Deal, Disk, Event, IncarnationId, LogId, LoopId, Members, NotLeader, Now, Round,
+    Status, timing,
 };
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -61,6 +65,9 @@ pub struct Raft {
     opened_at: Duration,
     beat_at: Duration,
     flush_at: Option<Duration>,
+    /// What became of clients' calls since the last heartbeat, and how many reads of the device they needed.
+    answers: Answers,
+    reads: u32,
 }
 
 struct Slot {
@@ -68,6 +75,9 @@ struct Slot {
     founders: Vec<NodeId>,
     in_to_flush: bool,
     in_to_write: bool,
+    /// The clients' calls since the last heartbeat, and their recent number in a second.
+    calls: u32,
+    rate: f32,
 }
 
 impl Raft {
@@ -121,6 +131,8 @@ impl Raft {
             opened_at: now.steady,
             beat_at: Duration::ZERO,
             flush_at: None,
+            answers: Answers::default(),
+            reads: 0,
         };
         let mut rafts = Vec::from_iter((0..loops).map(empty));
         for (id, state) in recovered.groups {
@@ -152,8 +164,9 @@ impl Raft {
     }
 
     fn insert(&mut self, group: RaftGroup, founders: Vec<NodeId>) {
+        let (in_to_flush, in_to_write, calls, rate) = Default::default();
         self.groups
-            .insert(group.id, Slot { group, founders, in_to_flush: false, in_to_write: false });
+            .insert(group.id, Slot { group, founders, in_to_flush, in_to_write, calls, rate });
     }
 
     /// Starts a group from nothing.
@@ -228,6 +241,11 @@ impl Raft {
         self.cx.peers.cluster_version = self.cx.peers.cluster_version.max(in_force);
     }
 
+    /// The highest that any of the node's loops has learned.
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.cx.peers.cluster_version
+    }
+
     /// Sets the time, takes in what the log has synced, and fires timers. Cheap: call it before each burst
     /// of input.
     pub fn tick(&mut self, now: Now) {
@@ -271,50 +289,6 @@ impl Raft {
     pub fn until_next(&self, period: Duration) -> Duration {
         let age = self.time.steady.saturating_sub(self.opened_at);
         period - Duration::from_nanos((age.as_nanos() % period.as_nanos()) as u64)
-    }
-
-    /// Every loop reports on its own groups, and the first passes the verdict.
-    fn review_fitness(&mut self) {
-        self.cx.watch.lock().advance(self.time.steady);
-        if self.id == FIRST_LOOP {
-            let oldest_call = self.disk.oldest_call();
-            self.cx.change_watch(|it| it.fitness.disk.look(oldest_call, it.now));
-        }
-        let groups = self.groups.values().map(|slot| &slot.group);
-        let mut homes = groups.filter(|it| it.id != GroupId::CATALOG);
-        let report = Report {
-            standings: homes.clone().map(|it| it.standing(&self.cx)).collect(),
-            is_spared: homes.clone().any(|it| can_be_spared(it.log.members(), &self.cx.peers)),
-            is_hung: homes.any(|it| it.is_hung(&self.cx)),
-        };
-        self.cx.watch.lock().reports[self.id] = report;
-        if self.id == FIRST_LOOP {
-            let is_stopping = self.cx.abdicated;
-            self.cx.change_watch(|it| it.review(is_stopping));
-        }
-    }
-
-    /// The longest that a call to a peer's disk has lately waited, if the peer is heard.
-    pub fn disk_wait_of(&self, peer: NodeId) -> Duration {
-        self.cx.peers.condition(peer).unwrap_or_default().disk_wait()
-    }
-
-    /// Why clients would do better at another node, if they would.
-    pub fn unfit(&self) -> Option<Unfit> {
-        self.cx.fitness.verdict(self.cx.fitness_at)
-    }
-
-    /// Says that the node gets much work done just now. It is not called slow meanwhile, since
-    /// the work would follow its groups to their next leader.
-    pub fn note_busy(&mut self) {
-        let mut watched = self.cx.watch.lock();
-        watched.advance(self.time.steady);
-        watched.fitness.busy_until = watched.now + timing::AFTER_WORK;
-    }
-
-    /// Says that this node alone loses packets, which its round trips hardly show.
-    pub fn note_lost_packets(&mut self) {
-        self.cx.change_watch(|it| it.fitness.stand_aside(it.now));
     }
 
     /// Says whether a leader has work that would be lost with its term. A handover waits a little

@@ -5,12 +5,12 @@ use rand::Rng;
 use tidewater_model::{GroupId, NodeId};
 use tidewater_replication::Unfit;
 
-const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
-const A: NodeId = NODES[0];
+pub const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+pub const A: NodeId = NODES[0];
 /// Each node should lead the group in the same place.
-const GROUPS: [GroupId; 3] = [GroupId(7), GroupId(8), GroupId(9)];
+pub const GROUPS: [GroupId; 3] = [GroupId(7), GroupId(8), GroupId(9)];
 
-fn region(seed: u64) -> Cluster {
+pub fn region(seed: u64) -> Cluster {
     let mut cluster = Cluster::new(seed, 3);
     for node in NODES {
         cluster.start(node);
@@ -24,7 +24,7 @@ fn region(seed: u64) -> Cluster {
     cluster
 }
 
-fn leaders(cluster: &Cluster) -> [Option<NodeId>; 3] {
+pub fn leaders(cluster: &Cluster) -> [Option<NodeId>; 3] {
     GROUPS.map(|group| cluster.leader(group))
 }
 
@@ -91,6 +91,21 @@ fn a_node_that_keeps_stalling_waits_ever_longer_for_its_groups() {
         }
         cluster.crash(NODES[2]);
         cluster.run_until(ms(5000), |it| it.leader(GROUPS[0]) == Some(A)).unwrap();
+    }
+}
+
+#[test]
+fn a_node_that_keeps_stalling_stays_aside_while_its_peers_are_merely_late() {
+    for seed in 0..10 {
+        let mut cluster = region(seed);
+        for _ in 0..2 {
+            cluster.run_for(ms(3000));
+            stall(&mut cluster, &[A]);
+        }
+        starve(&mut cluster, &NODES[1..], 12, |cluster| {
+            NODES[1..].iter().for_each(|node| cluster.raft(*node).unwrap().note_busy());
+            assert_ne!(cluster.leader(GROUPS[0]), Some(A), "seed {seed}");
+        });
     }
 }
 

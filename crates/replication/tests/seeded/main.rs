@@ -1,5 +1,6 @@
 //! Raft on its own, in simulated clusters.
 
+mod ailments;
 mod cluster;
 mod fitness;
 #[path = "../../../tidewater/tests/cluster/open_bug.rs"]

@@ -96,7 +96,11 @@ fn balancing_moves_nothing_into_a_group_with_a_member_outside() {
         for (group, databases) in world.layout.groups_in("r0").zip([1000, 0]) {
             survey.groups.entry(group.route.group).or_default().status.databases = databases;
         }
-        crate::balance::plan(&world.layout, &survey, "r0").len()
+        let mut balancer = crate::balance::Balancer::default();
+        let mut due = |seconds| {
+            balancer.due(&world.layout, &survey, "r0", std::time::Duration::from_secs(seconds))
+        };
+        due(0).len() + due(60).len()
     };
     let world = World::new(&[2, 3], &[]);
     assert_eq!(shifts(&world), 1);
