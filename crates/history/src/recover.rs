@@ -4,7 +4,7 @@
 //! carry on. Rowids, hidden columns and the ids of own tables are as the lake has them.
 
 use crate::copy::{Copy, find_last_write};
-use crate::pages::Reader;
+use crate::pages::{Reader, Store};
 use crate::unexamined::is_unexamined;
 use crate::{History, Shared, failed, wait};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -196,20 +196,26 @@ fn rebuild(
     let delta =
         shared.engine.note_recovery(Context::new(&mut Reader::new(&copy.store), None), epoch)?;
     copy.store.apply(&delta, &shared.folder).map_err(failed)?;
-    let mut batches = shared.lake.used_keys(database);
-    while let Some(keys) = wait(batches.try_next())? {
-        for keys in keys.chunks(KEYS_AT_ONCE) {
-            let mut pages = Reader::new(&copy.store);
-            let delta = shared.engine.bar_keys(Context::new(&mut pages, None), keys)?;
-            copy.store.apply(&delta, &shared.folder).map_err(failed)?;
-        }
-    }
+    bar_used_keys(shared, database, &mut copy.store)?;
     if let Some(until) = wait(shared.lake.end_of_unlogged_keys(database, updated_at))? {
         let mut pages = Reader::new(&copy.store);
         let delta = shared.engine.bar_unknown_keys(Context::new(&mut pages, None), until)?;
         copy.store.apply(&delta, &shared.folder).map_err(failed)?;
     }
     Ok(copy)
+}
+
+/// Has the pages of a database's successor refuse repeats of the requests whose writes they have.
+pub(crate) fn bar_used_keys(shared: &Shared, database: &Database, store: &mut Store) -> Result<()> {
+    let mut batches = shared.lake.used_keys(database);
+    while let Some(keys) = wait(batches.try_next())? {
+        for keys in keys.chunks(KEYS_AT_ONCE) {
+            let delta =
+                shared.engine.bar_keys(Context::new(&mut Reader::new(store), None), keys)?;
+            store.apply(&delta, &shared.folder).map_err(failed)?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns what became of the last piece.

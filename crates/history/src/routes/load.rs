@@ -197,7 +197,8 @@ pub(super) async fn fork(
         }
         let release = shared.live_release(source.app, version)?;
         let made = OpenFile::new(shared, &release.new_database(shared)?)?;
-        let whole = WholeFork::of(shared, [&file, &made], &release)?;
+        let succeeds = (*source.name == *name).then_some(&source);
+        let whole = WholeFork::of(shared, [&file, &made], &release, succeeds)?;
         let mut copy = wait(shared.control.reserve(Wanted { name, region, app }, version))?;
         let noted = wait(shared.control.note_fork(source.db, copy.db()));
         // An erasure that this node has yet to hear of will list the copy.

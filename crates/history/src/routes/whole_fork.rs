@@ -8,11 +8,14 @@ use super::{at_least, bare, may_pass};
 use crate::apps::Release;
 use crate::file::OpenFile;
 use crate::pages::{Reader, Store};
+use crate::recover::bar_used_keys;
 use crate::whole_rows::each_batch;
 use crate::{Shared, failed, side_by_side, wait};
 use bytes::Bytes;
+use futures::TryStreamExt;
 use rusqlite::Connection;
 use std::collections::{BTreeSet, VecDeque};
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Instant;
 use tidewater_control::Reservation;
@@ -46,12 +49,20 @@ pub struct WholeFork<'a> {
 
 impl<'a> WholeFork<'a> {
     /// `None` if the fork must go as SQL. `made` is a new database of the file's release.
+    ///
+    /// A fork that takes its source's name `succeeds` that, and gets the repeats of its requests. Only pages can
+    /// carry the keys of those.
     pub fn of(
         shared: &'a Shared,
         [file, made]: [&'a OpenFile; 2],
         release: &Release,
+        succeeds: Option<&Database>,
     ) -> Result<Option<Self>> {
-        if file.bytes()? < made.bytes()? + LEAST_BYTES {
+        let has_keys = |source| {
+            let mut keys = shared.lake.used_keys(source).try_filter(|it| ready(!it.is_empty()));
+            wait(keys.try_next()).map(|first| first.is_some())
+        };
+        if file.bytes()? < made.bytes()? + LEAST_BYTES && !succeeds.map_or(Ok(false), has_keys)? {
             return Ok(None);
         }
         // A copy loosens a unique key in which stored rows clash. As SQL, the home refuses those rows.
@@ -71,6 +82,7 @@ impl<'a> WholeFork<'a> {
         let delta =
             shared.engine.adopt_copy(Context::new(&mut Reader::new(&pages), None), own, false)?;
         pages.apply(&delta, &shared.folder).map_err(failed)?;
+        succeeds.map_or(Ok(()), |source| bar_used_keys(shared, source, &mut pages))?;
         let own_schema = shared.engine.own_schema(Context::new(&mut Reader::new(&pages), None))?;
         let own_schema = Some(own_schema).filter(|it| **it != Schema::default());
 

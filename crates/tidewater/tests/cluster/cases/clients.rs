@@ -56,6 +56,7 @@ cases! {
     wrong_javascript_reads_texts_that_are_not_utf8_alike fails with "read alike",
     wrong_last_inserted_id_is_zero_after_an_update,
     wrong_listener_resumes_in_a_new_database_of_the_same_name,
+    wrong_package_applies_a_write_twice_if_its_database_is_made_again_between_tries,
     wrong_package_gives_a_plain_error_for_a_write_whose_reply_is_cut_short,
     wrong_package_takes_a_proxys_408_for_a_write_that_was_not_applied,
     wrong_python_commits_half_a_block_on_a_database_with_no_app,
