@@ -12,4 +12,4 @@
   A database whose clients did write leaves the withdrawn version without a shortcut.
 - **Limits:** The header has one version and no columns, so a client's write to one addition makes the withdrawal ask for that release's backfilled ones too.
   In a copy the fact is unknown, so any value counts when the homes are asked, and none fails the upgrade. Until an update is finalized, a withdrawal only asks.
-- **Tests:** `loss_withdrawal_drops_writes_to_a_new_column_unasked`, and `additions.rs` among the engine's tests.
+- **Tests:** `loss_withdrawal_drops_writes_to_a_new_column_unasked`, `loss_withdrawal_drops_the_writes_of_a_region_that_it_could_not_ask`, and `additions.rs` among the engine's tests.

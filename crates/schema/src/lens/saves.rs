@@ -53,7 +53,9 @@ pub fn mark(
         marks.extend(triggers.iter().filter_map(|it| Some((it.at, it.mark(&triggers)?))));
         for it in &triggers {
             let fills = |table| it.filled.contains(&names.table(table).to_ascii_lowercase());
-            if keys.iter().any(|it| it.parent != it.child && fills(it.parent) && fills(it.child)) {
+            let refills =
+                |key: &ForeignKey| fills(key.child) || is_filled_by_parent(key, &declared, &names);
+            if keys.iter().any(|it| it.parent != it.child && fills(it.parent) && refills(it)) {
                 add_mark(&mut entries[it.at], REFILLS);
             }
             if !it.targets.is_empty() {
@@ -76,6 +78,14 @@ pub fn mark(
     parts.sort_by_key(|it| it.0);
     parts.into_iter().rev().for_each(|(at, part)| entries.insert(at, part));
     entries.extend(added);
+}
+
+/// Whether a trigger on a key's parent inserts its children.
+fn is_filled_by_parent(key: &ForeignKey, entries: &[Entry], names: &Names) -> bool {
+    let (parent, child) = (names.table(key.parent), names.table(key.child));
+    let triggers = triggers_on(entries, &parent).filter(|it| it.1.fired_by == Write::Insert);
+    let mut targets = triggers.flat_map(|it| it.1.steps).filter_map(|it| it.target);
+    targets.any(|(write, table)| write == Write::Insert && table.eq_ignore_ascii_case(&child))
 }
 
 fn add_mark(trigger: &mut Entry, mark: &str) {

@@ -263,13 +263,34 @@ fn no_form_of_it_deletes_newer_children() {
 
 #[test]
 fn a_trigger_that_replaces_a_row_and_fills_its_children_starts_afresh() {
-    let release = "CREATE TABLE cards(id INTEGER PRIMARY KEY); CREATE TABLE words(of REFERENCES cards ON DELETE CASCADE, word);
-        CREATE TRIGGER a AFTER UPDATE ON quotes BEGIN REPLACE INTO cards VALUES (new.id); INSERT INTO words VALUES (new.id, new.title); END;";
-    let mut fleet = published(&[QUOTES, release]).unwrap();
-    fleet.sql(1, "INSERT INTO quotes(id) VALUES (1)");
-    fleet.sql(1, "UPDATE quotes SET title = 'Pump'");
-    fleet.sql(1, "UPDATE quotes SET title = 'Tap'");
-    assert_eq!(fleet.sql(2, "SELECT word FROM words"), "'Tap'");
+    let fill = "INSERT INTO words VALUES (new.id, new.title); END;";
+    for rest in
+        [fill.to_owned(), format!("END; CREATE TRIGGER b AFTER INSERT ON cards BEGIN {fill}")]
+    {
+        let release = format!(
+            "CREATE TABLE cards(id INTEGER PRIMARY KEY, title); CREATE TABLE words(of REFERENCES cards ON DELETE CASCADE, word);
+             CREATE TRIGGER a AFTER UPDATE ON quotes BEGIN REPLACE INTO cards VALUES (new.id, new.title); {rest}"
+        );
+        let mut fleet = published(&[QUOTES, &release]).unwrap();
+        fleet.sql(1, "INSERT INTO quotes(id) VALUES (1)");
+        fleet.sql(1, "UPDATE quotes SET title = 'Pump'");
+        fleet.sql(1, "UPDATE quotes SET title = 'Tap'");
+        assert_eq!(fleet.sql(2, "SELECT word FROM words"), "'Tap'");
+    }
+}
+
+#[test]
+fn a_newer_count_in_the_rows_own_table_stays_right() {
+    let release = "ALTER TABLE notes ADD replies DEFAULT 0;
+        CREATE TRIGGER a AFTER INSERT ON notes BEGIN UPDATE notes SET replies = replies + 1 WHERE id = new.parent; END;
+        CREATE TRIGGER b AFTER DELETE ON notes BEGIN UPDATE notes SET replies = replies - 1 WHERE id = old.parent; END;";
+    let mut fleet =
+        published(&["CREATE TABLE notes(id INTEGER PRIMARY KEY, ref UNIQUE, parent)", release])
+            .unwrap();
+    for row in ["(1, 'a', NULL), (2, 'b', 1)", "(2, 'b', 1)", "(3, 'b', 1)"] {
+        fleet.sql(1, &format!("REPLACE INTO notes VALUES {row}"));
+        assert_eq!(fleet.sql(2, "SELECT replies FROM notes WHERE id = 1"), "1", "{row}");
+    }
 }
 
 #[test]

@@ -56,7 +56,8 @@ impl Table<'_> {
             let is_watched = |it: &Target| triggers_on(entries, &it.0).next().is_some();
             match () {
                 () if !it.is_unseen() => is_whole = false,
-                () if !is_remade => marks.push((it.at, OnReplace::Skips)),
+                // The update's triggers alone keep the table's own columns up.
+                () if !is_remade || it.is_own => marks.push((it.at, OnReplace::Skips)),
                 () if sharing.iter().any(heeds_saves) || it.targets.iter().any(is_watched) => {
                     marks.push((it.at, OnReplace::ClearsMoved));
                 }

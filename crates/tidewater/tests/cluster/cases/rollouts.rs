@@ -7,6 +7,7 @@ cases! {
     loss_mend_that_meets_a_retry_runs_on_upgraded_rows,
     loss_restore_without_a_withdrawal_writes_a_namesakes_values,
     loss_table_dropped_again_after_a_withdrawal_loses_children,
+    loss_withdrawal_drops_the_writes_of_a_region_that_it_could_not_ask,
     loss_withdrawal_beside_a_silent_region_frees_a_paused_backfill,
     loss_withdrawal_of_a_copied_table_drops_newer_clients_writes,
     loss_withdrawn_drop_revives_a_cascade_that_was_removed,
