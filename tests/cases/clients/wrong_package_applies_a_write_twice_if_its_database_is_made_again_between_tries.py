@@ -27,7 +27,7 @@ with cluster("--lakes", 1, "--auth") as c, tempfile.TemporaryDirectory() as fold
     c.create("acme", "field")
     token, lost = c.manage("POST", "tokens", {"app": "field"})["token"], []
 
-    def loses(body):
+    def loses(body: bytes) -> bool:
         if lost or b"INSERT" not in body:
             return False
         lost.append(now())
