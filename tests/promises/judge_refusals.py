@@ -52,7 +52,9 @@ def ends_at_release(t: Truth, line: Json) -> bool:
     if not before or not after:  # The model can't place every record, but this one must exist.
         return any(it.lsn >= lsn for it in past.records.values())
     old, new = (t.model.plans[it.version] for it in (before, after))
-    is_reused = any(names(old).get(name, it) != it for name, it in names(new).items())
+    earlier = [names(it) for it in t.model.plans.values() if it["version"] <= before.version]
+    given = [(name, it) for name, it in names(new).items() if names(old).get(name) != it]
+    is_reused = any(had.get(name, it) != it for name, it in given for had in earlier)
     is_back = bool(unfollowable(t, before.version, after.version))
     return is_reused or is_back or bool(set(old["tables"]) - set(new["tables"]))
 
