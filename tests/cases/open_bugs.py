@@ -4,7 +4,6 @@ OPEN_BUGS = {
     "cluster/stop_update_from_0_1_0_waits_for_a_drained_edge": "until it hears from us-east-1",
     "cluster/wrong_minority_region_that_starts_with_slow_clocks_is_not_corrected": "s before it was sent",
     "homes/promise_clean_stop_rolls_back_a_chained_transaction": "got CONFLICT",
-    "members/stop_large_replies_fail_for_good_over_a_link_that_dials_one_way": "reads of 5,000 rows",
     "overload/stop_transaction_behind_a_websockets_bulk_load_is_rolled_back": "tx FAILED",
     "overload/stop_transaction_that_drew_a_random_rowid_always_conflicts": "CONFLICT",
     "recovery/stop_wrong_clock_of_the_embedded_store_stops_the_lake": "the lake answers",
