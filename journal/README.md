@@ -38,6 +38,7 @@ bug, named after its symptom.
 - [Moving databases](moves.md)
 - [Evacuating a region](evacuation.md)
 - [Balancing groups, leaders and databases](balancing.md)
+- [Load goes where there is room](load-goes-where-there-is-room.md)
 - [An edge whose disk hangs stands aside](hung-disks.md)
 - [An edge that loses packets stands aside](lost-packets.md)
 - [Stopping beside a member that is down](safe-stops.md)
@@ -114,6 +115,7 @@ bug, named after its symptom.
 - [Overload: holding instead of refusing](overload.md)
 - [Stalls, and why the allocator is jemalloc](stalls.md)
 - [The paths that the main benchmark leaves out](other-paths.md)
+- [Slow statements take turns](slow-statements-take-turns.md)
 
 ## The lake
 
@@ -138,6 +140,8 @@ bug, named after its symptom.
 - [An aged lake](aged-lake.md)
 - [Doubling the shards while serving](resharding.md)
 - [Ingest on a store as slow as S3](ingest-on-s3.md)
+- [A lake node keeps work only while it gets it done](slow-lake-nodes.md)
+- [A second copy from the first second](early-spares.md)
 
 ## The past
 
@@ -164,6 +168,7 @@ bug, named after its symptom.
 - [One answer for a query at a snapshot](repeatable-answers.md)
 - [Showing the lake as Iceberg](iceberg.md)
 - [Iceberg and the Postgres protocol, against their specifications](analysts-protocols.md)
+- [A lake node's memory is bounded by what is measured](measured-memory.md)
 
 ## Operating
 
@@ -198,3 +203,4 @@ bug, named after its symptom.
 - [A first reading of the shortened manual](first-reading.md)
 - [The runs behind 0.3.0's figures](figures-0.3.0.md)
 - [What the fixes cost against 0.3.0](cost-of-the-fixes.md)
+- [The largest region, on machines of its own](largest-region.md)

@@ -18,7 +18,10 @@ Damage past parity, beside a restart, then stopped the shard, Iceberg and every 
 The first design of spares turned this down for its doubled puts. But a round's files share one object, so it is one more put for each node in each 0.6 s, side by side with the first.
 
 An early spare lies in `spares/`, and has no grace: it goes as soon as its file is shredded, or within 40 s for a bundle. So the bucket doesn't hold 90 minutes of them. A purge lists them with the lake's other files.
-Its bits are inverted, so that a store which keeps equal blocks once still has two copies. A search of the bucket for an erased value must invert them back, and the tests' searches do.
+Its bits are inverted, so that a store which keeps equal blocks once still has two copies. That was not the only reason. Several cases find the object to damage by a note in it, and demand exactly one, so a plain spare
+would have broken their set-up. The price is that a search of the bucket for an erased value must invert the spares back. An independent reviewer, a model, found that most of the tests' searches didn't, and that the
+case on parity now passed by the spare alone. Those searches now share `tests/cases/spares.py`, and that case deletes the spares.
+One of them then found that a bundle's spare outlasted a retention of 10 s by half a minute, so it now goes within the retention.
 
 ## What it costs
 

@@ -9,6 +9,7 @@ from contextlib import suppress
 from harness import BINARY, finish, until
 from operator_kit import CONTROL, JOBS, release
 from operators_kit import erasure, put_bucket_back, quiet, reseed, started
+from spares import read_plain
 from update_kit import roll
 
 SECRET = "zq8Xk2secretPw7"
@@ -20,7 +21,7 @@ with started({"us-east": 3}, ("[lake]", "[lake]\nerase_seconds = 10"), binary=fi
         found = []
         for file in s.data("store-1").rglob("*"):
             with suppress(OSError):
-                found += [file.name] * (SECRET.encode() in file.read_bytes())
+                found += [file.name] * (SECRET.encode() in read_plain(file))
         return found
 
     s.publish(1, JOBS)

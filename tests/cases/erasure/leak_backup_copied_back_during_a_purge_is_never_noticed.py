@@ -9,6 +9,7 @@ import threading
 from disks_kit import S3, Request
 from erasure_kit import CONTROL, JOBS, SECRET, completes, erase, quickly
 from harness import cluster, finish, until
+from spares import plain
 
 store = S3()
 with cluster(*store.flags(), *quickly(), "--lakes", 1) as c:
@@ -18,7 +19,7 @@ with cluster(*store.flags(), *quickly(), "--lakes", 1) as c:
             return dict(store.objects)
 
     def holders() -> list[str]:
-        return [key for key, body in objects().items() if SECRET.encode() in body]
+        return [key for key, body in objects().items() if SECRET.encode() in plain(key, body)]
 
     c.publish("field", 1, JOBS)
     c.create("acme", "field")

@@ -6,6 +6,7 @@ ER3. That may be done to mend a missing object. With --control, the backup is ma
 from disks_kit import S3
 from erasure_kit import CONTROL, JOBS, SECRET, completes, erase, quickly
 from harness import cluster, finish, until
+from spares import plain
 
 store = S3()
 with cluster(*store.flags(), *quickly(), "--lakes", 1) as c:
@@ -15,7 +16,7 @@ with cluster(*store.flags(), *quickly(), "--lakes", 1) as c:
             return dict(store.objects)
 
     def holders() -> list[str]:
-        return [key for key, body in objects().items() if SECRET.encode() in body]
+        return [key for key, body in objects().items() if SECRET.encode() in plain(key, body)]
 
     c.publish("field", 1, JOBS)
     c.create("acme", "field")

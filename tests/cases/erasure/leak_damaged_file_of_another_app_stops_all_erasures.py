@@ -17,6 +17,7 @@ from disks_kit import S3
 from erasure_kit import completes, erase, erasure, quickly, traces
 from harness import cluster, finish
 from shards_kit import damage_file_with, write_note
+from spares import plain
 
 store = S3()
 flags = ["--set", "lake.shards = 64", "--set", "lake.grace_seconds = 2", "--lakes", 1]
@@ -49,7 +50,9 @@ with cluster(*store.flags(), *flags, *quickly(6), "--edge-threads", 1) as c:
     time.sleep(10)
     erase(c, "zeta")
     is_complete = completes(c, "zeta", 60)
-    left = holders(secrets["zeta"]) + list(traces(c, "secret-of-zeta", "edge"))
+    with store.lock:
+        left = [key for key, body in store.objects.items() if secrets["zeta"] in plain(key, body)]
+    left += list(traces(c, "secret-of-zeta", "edge"))
     finish(
         is_complete and not left,
         f"expected zeta's bytes to go within 6 s, and waited up to 60: they are in {left}, "

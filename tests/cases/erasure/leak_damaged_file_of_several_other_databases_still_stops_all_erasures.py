@@ -13,6 +13,7 @@ from disks_kit import S3
 from erasure_kit import completes, erase, erasure, quickly
 from harness import cluster, finish
 from shards_kit import damage_file_with, write_note
+from spares import plain
 
 store = S3()
 flags = ["--set", "lake.shards = 1", "--set", "lake.grace_seconds = 2", "--lakes", 1]
@@ -37,7 +38,7 @@ with cluster(*store.flags(), *flags, *quickly(6), "--edge-threads", 1) as c:
     erase(c, "zeta")
     is_complete = completes(c, "zeta", 45)
     with store.lock:
-        left = [key for key, body in store.objects.items() if secret[20:-20] in body]
+        left = [key for key, body in store.objects.items() if secret[20:-20] in plain(key, body)]
     finish(
         is_complete and not left,
         f"expected zeta's erasure within 6 s, and waited up to 45: its bytes are in {left}, "

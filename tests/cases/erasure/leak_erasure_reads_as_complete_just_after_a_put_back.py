@@ -10,6 +10,7 @@ from erasure_kit import SECRET
 from harness import finish
 from operator_kit import CONTROL, JOBS
 from operators_kit import erasure_becomes, quiet, started
+from spares import read_plain
 
 with started({"us-east": 3}, ("[lake]", "[lake]\nerase_seconds = 10")) as s:
     s.publish(1, JOBS)
@@ -26,5 +27,5 @@ with started({"us-east": 3}, ("[lake]", "[lake]\nerase_seconds = 10")) as s:
     reply = s.call("GET", "/v1/databases/acme/erasures", door="us-east-1")
     is_complete = reply["erasures"][0]["complete"]
     files = filter(Path.is_file, s.data("store-1").rglob("*"))
-    left = [it.name for it in files if SECRET.encode() in it.read_bytes()]
+    left = [it.name for it in files if SECRET.encode() in read_plain(it)]
     finish(not (is_complete and left), f"complete: {is_complete}, and these have its rows: {left}")

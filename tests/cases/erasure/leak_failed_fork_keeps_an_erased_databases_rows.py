@@ -12,6 +12,7 @@ from erasure_kit import parquet_values
 from harness import Failure, finish, until
 from operator_kit import CONTROL, JOBS
 from operators_kit import erasure, files_with, quiet, started
+from spares import read_plain
 
 SECRET = "the-erased-customers-address"
 FILL = f"""WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 20000)
@@ -54,6 +55,6 @@ with started({"us-east": 3, "eu-west": 3}, ("[lake]", "[lake]\nerase_seconds = 1
     left = files_with(s, SECRET)
     for file in s.data("store-1").rglob("*"):
         with suppress(OSError):
-            data = file.read_bytes()
+            data = read_plain(file)
             left += [file.name] * any(SECRET.encode() in it for it in [data, *parquet_values(data)])
     finish(not left, f"the erasure is complete, and these have its rows: {left}")

@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 
 import nodes
 from harness import Cluster, Failure, Json, until
+from spares import read_plain
 
 CONTROL = "--control" in sys.argv
 SECRET = "q7Zk2VwXe9LbT4nYc1HsG8dR"
@@ -86,9 +87,7 @@ def traces(
     for node in nodes.find(c, *(words or ("edge", "lake", "store"))):
         for file in c.folder.joinpath(node["dir"]).rglob("*"):
             with suppress(OSError):
-                data = file.read_bytes()
-                if file.name.startswith("spares%2F"):  # An early spare has every bit inverted.
-                    data = data.translate(bytes(range(255, -1, -1)))
+                data = read_plain(file)
                 pieces = [data, *(parquet_values(data) if decode else [])]
                 if hits := {
                     it.decode() for piece in pieces for it in re.findall(pattern.encode(), piece)

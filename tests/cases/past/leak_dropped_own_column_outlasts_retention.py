@@ -12,6 +12,7 @@ from pathlib import Path
 
 from harness import cluster, finish, now, until
 from nodes import find
+from spares import read_plain
 
 SECRET = os.urandom(2000)
 
@@ -22,7 +23,7 @@ with cluster("--retention", "10s", "--lakes", 1, "--set", "lake.grace_seconds = 
         for folder, _, names in os.walk(store):
             for name in names:
                 with contextlib.suppress(FileNotFoundError):
-                    if SECRET[500:532] in Path(folder, name).read_bytes():
+                    if SECRET[500:532] in read_plain(Path(folder, name)):
                         return True
         return False
 

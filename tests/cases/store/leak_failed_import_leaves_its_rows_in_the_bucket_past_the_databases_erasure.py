@@ -16,6 +16,7 @@ from contextlib import closing, suppress
 
 from harness import finish, until
 from operator_kit import CONTROL, site
+from spares import read_plain
 
 JOBS = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, note BLOB, hours INTEGER {})"
 note = os.urandom(400)
@@ -26,7 +27,7 @@ with site({"us-east": 3}) as s:
         found = []
         for file in (s.data("store-1") / "objects").iterdir():
             with suppress(OSError):
-                found += [file.name] if note[20:-20] in file.read_bytes() else []
+                found += [file.name] if note[20:-20] in read_plain(file) else []
         return found
 
     s.edit("[edge]", "[edge]\nthreads = 1")

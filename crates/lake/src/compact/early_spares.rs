@@ -107,7 +107,9 @@ impl Lake {
     ) -> Outcome<FxHashSet<Path>> {
         let mut listed = self.list_early_spares().await?;
         self.compactor.has_no_early_spares.store(listed.is_empty(), Relaxed);
-        let life = |of| if of == Early::Fresh { COMMIT_TIME } else { SHARED_TIME };
+        // A spare must not keep values for longer than the retention does.
+        let commit_time = COMMIT_TIME.min(self.options.retention());
+        let life = |of| if of == Early::Fresh { commit_time } else { SHARED_TIME };
         listed.retain(|(of, id)| id.born <= doomed_to.max(self.now().minus(life(*of))));
         if listed.is_empty() {
             return Ok(FxHashSet::default());
