@@ -23,7 +23,10 @@ Found by a tester of 0.5.0, a model.
 The files' sizes can't give a row's width, since 100 KB of one letter compress to nothing. Appendices aren't kept on the disk:
 one row group's is cheap to make again, and the disk's cache takes only 64 MiB at a time.
 
-**Cost.** A query that gathers rows of over 4 KiB reads its first 32 MiB twice. An Iceberg reader's scan converts the typed columns again
+**Mended since.** A tester of this fix found that a dozen values of 3 MB made a whole join run a row at a time, in 18 s where it took 1.4
+(`stop_a_dozen_large_values`). Batches now keep at least 16 rows, and a table that is small in all asks for no smaller ones.
+
+**Cost.** A query has one batch size, so a large table of wide rows also slows the narrow ones that are joined to it. A query that gathers rows of over 4 KiB reads its first 32 MiB twice. An Iceberg reader's scan converts the typed columns again
 each time, unless they fit in 64 MiB. A function that makes over 1 GiB for one batch now gets smaller batches, or `TOO_LARGE`.
 
 **Tests.** The cases in `tests/cases/lake` that end in `lake_memory`, and `stop_bulk_load_of_small_rows`, which are all slow cases.

@@ -99,7 +99,8 @@ impl LakeScan {
             };
             scans.extend(share.iter().map(shared));
         }
-        Self { scans, reader, spec: spec.into(), step: None, widths: Arc::default(), properties }
+        let widths = Widths::of_scan(Slice::rows_in(&spec.slices), reader.memory_bytes).into();
+        Self { scans, reader, spec: spec.into(), step: None, widths, properties }
     }
 
     /// Picks a slice's rows, which can then be read [a step at a time](Self::at).

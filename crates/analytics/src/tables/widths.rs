@@ -15,21 +15,36 @@ use tidewater_model::{Code, Error};
 pub const SMALL_BATCH_ROWS: usize = 1024;
 pub const MOST_BATCH_BYTES: usize = 32 << 20;
 const WANTED_BATCH_BYTES: usize = 4 << 20;
+const MOST_HARMLESS_BYTES: usize = 128 << 20;
 /// A few huge values must not slow a whole query down to a row at a time.
 pub const LEAST_BATCH_ROWS: usize = 16;
 /// Errors come from other nodes as text, so the number follows these words.
 const ADVICE: &str = "its rows are too wide for batches of over ";
 
-/// The rows and the bytes that an operator has given since it last made up a batch.
 #[derive(Default)]
-pub struct Widths(Mutex<(usize, usize)>);
+pub struct Widths {
+    /// The rows and the bytes that an operator has given since it last made up a batch.
+    seen: Mutex<(usize, usize)>,
+    /// Rows up to this wide never fail.
+    harmless_row_bytes: usize,
+}
 
 impl Widths {
+    /// Small batches slow down the query's other tables too. So a scan asks for none if all of its rows
+    /// together are a small part of the memory for queries.
+    pub fn of_scan(rows: u64, memory_bytes: usize) -> Self {
+        let harmless_bytes = (memory_bytes / 16).min(MOST_HARMLESS_BYTES);
+        Self { harmless_row_bytes: harmless_bytes / rows.max(1) as usize, ..Self::default() }
+    }
+
     pub fn check(&self, batch: &RecordBatch, batch_rows: usize) -> Result<()> {
         let more: usize = batch.columns().iter().map(bytes_in).sum();
-        let mut seen = self.0.lock();
+        let mut seen = self.seen.lock();
         let (rows, bytes) = (seen.0 + batch.num_rows(), seen.1 + more);
         *seen = if rows < batch_rows { (rows, bytes) } else { (0, 0) };
+        if bytes <= MOST_HARMLESS_BYTES && bytes <= rows * self.harmless_row_bytes {
+            return Ok(());
+        }
         check_width(rows, bytes, batch_rows)
     }
 }
@@ -90,11 +105,29 @@ mod tests {
     use std::sync::Arc;
 
     fn advice(rows: usize, bytes: usize, batches: usize, batch_rows: usize) -> Option<usize> {
+        advice_of(Widths::default(), rows, bytes, batches, batch_rows)
+    }
+
+    fn advice_of(
+        widths: Widths,
+        rows: usize,
+        bytes: usize,
+        batches: usize,
+        batch_rows: usize,
+    ) -> Option<usize> {
         let values = StringViewArray::from_iter_values(vec!["x".repeat(bytes); rows]);
         let batch = RecordBatch::try_from_iter([("s", Arc::new(values) as ArrayRef)]).unwrap();
-        let widths = Widths::default();
         let checked = (0..batches).try_for_each(|_| widths.check(&batch, batch_rows));
         checked.err().map(|it| fitting_batch_rows(&for_user(it)).unwrap())
+    }
+
+    #[test]
+    fn a_small_table_of_large_values_slows_no_query_down() {
+        let of_table =
+            |rows, memory| advice_of(Widths::of_scan(rows, memory), 1, 3 << 20, 12, 8192);
+        assert_eq!(of_table(12, 2 << 30), None);
+        assert_eq!(of_table(1200, 2 << 30), Some(16));
+        assert_eq!(of_table(12, 256 << 20), Some(16));
     }
 
     #[test]
