@@ -52,7 +52,9 @@ def ends_at_release(t: Truth, line: Json) -> bool:
     if not before or not after:  # The model can't place every record, but this one must exist.
         return any(it.lsn >= lsn for it in past.records.values())
     old, new = (t.model.plans[it.version] for it in (before, after))
-    is_reused = any(names(old).get(name, it) != it for name, it in names(new).items())
+    earlier = [names(it) for it in t.model.plans.values() if it["version"] <= before.version]
+    given = [(name, it) for name, it in names(new).items() if names(old).get(name) != it]
+    is_reused = any(had.get(name, it) != it for name, it in given for had in earlier)
     is_back = bool(unfollowable(t, before.version, after.version))
     return is_reused or is_back or bool(set(old["tables"]) - set(new["tables"]))
 
@@ -178,8 +180,9 @@ def releases(t: Truth) -> None:
             rule = "a release that would harm a live version is refused"
             t.check("V8", rule, not is_ok(line), line)
         if asked := named_in(line, "--abandon-writes"):
-            rule = "a release is asked to abandon only what it moves and has yet to abandon"
-            t.check("E2 V8", rule, asked <= {name for it in left for name in it}, line)
+            rule = "a release is asked to abandon only what it moves or adds and has yet to abandon"
+            added = set(line.get("additions", [])) - set(line["body"].get("abandon_writes", []))
+            t.check("E2 V8", rule, asked <= added | {name for it in left for name in it}, line)
 
 
 def restores(t: Truth) -> None:

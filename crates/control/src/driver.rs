@@ -5,12 +5,13 @@
 //! safe beside a former driver's, because each write to the catalog names the state it builds on.
 
 use crate::Control;
-use crate::balance::{self, Shift};
+use crate::balance::{Balancer, Shift};
 use crate::distances::Distances;
 use crate::layout::{GroupState, Layout, NodeState, RegionState};
 use crate::placement::{Change, Placement};
 use crate::release_notes::{RowsChanged, rows_changed_in};
 use crate::settings::Profile;
+use crate::spreading::forgotten;
 use crate::stages::{Stop, stops_due};
 use crate::survey::Survey;
 use futures::FutureExt;
@@ -56,6 +57,7 @@ pub(crate) enum Job {
     FinishMoves { source: GroupId, target: GroupId },
     FreeStranded { source: GroupId, target: GroupId },
     Spread(String),
+    SpreadAgain(String),
     Finalize,
     StopRollout(Stop),
     NoteRows,
@@ -76,7 +78,7 @@ impl std::fmt::Display for Job {
             Self::FinishMoves { source, target } | Self::FreeStranded { source, target } => {
                 write!(f, "moving from group {source} to group {target}")
             }
-            Self::Spread(app) => write!(f, "publishing {app}"),
+            Self::Spread(app) | Self::SpreadAgain(app) => write!(f, "publishing {app}"),
             Self::NoteRows => write!(f, "noting what releases changed"),
             Self::SetFloors => write!(f, "skipping the LSNs that reused names have had"),
             Self::TellOfFloors(group) => write!(f, "telling group {group} about reused names"),
@@ -117,7 +119,8 @@ struct Driver {
     failed: BTreeMap<Job, (String, Duration)>,
     down: TrueSince<NodeId>,
     wrongly_led: TrueSince<GroupId>,
-    uneven: TrueSince<String>,
+    balancer: Balancer,
+    began: Instant,
     distances: Distances,
     /// How many rows releases had changed in each group, when that was last noted.
     noted_rows: BTreeMap<GroupId, u64>,
@@ -171,7 +174,8 @@ impl Driver {
             failed: BTreeMap::new(),
             down: TrueSince(BTreeMap::new()),
             wrongly_led: TrueSince(BTreeMap::new()),
-            uneven: TrueSince(BTreeMap::new()),
+            balancer: Balancer::default(),
+            began: Instant::now(),
             distances: Distances::default(),
             noted_rows: BTreeMap::new(),
         }
@@ -190,8 +194,8 @@ impl Driver {
         // Reaped before the catalog is read, so that no job starts again on a view from before it.
         self.reap().await;
         let control = self.control.clone();
-        let (mut layout, (mut jobs, material)) =
-            futures::try_join!(control.layout(), control.unfinished_jobs())?;
+        let (mut layout, (mut jobs, material), spread_apps) =
+            futures::try_join!(control.layout(), control.unfinished_jobs(), control.spread_apps())?;
         jobs.extend(jobs_in(&layout));
         self.start(&jobs, &layout, material);
 
@@ -232,6 +236,7 @@ impl Driver {
             rows_changed = self.rows_to_note(&survey);
             late.extend((!rows_changed.is_empty()).then_some(Job::NoteRows));
             late.extend(floor_jobs(are_floors_due, &layout, &survey));
+            late.extend(forgotten(spread_apps, &layout, &survey).into_iter().map(Job::SpreadAgain));
         }
         self.start(&late, &layout, Material { shifts, rows_changed, ..Material::default() });
 
@@ -261,8 +266,13 @@ impl Driver {
         up.retain(|node| survey.nodes.get(node).is_none_or(|it| !it.has_hung_disk));
         let down = layout.active_edges().filter(|node| layout.is_needed(node.id));
         let down = down.map(|node| node.id).filter(|node| !up.contains(node));
-        let mut gone =
-            self.down.lasting(down, Duration::from_secs(config.edge.replace_after_seconds));
+        let patience = Duration::from_secs(config.edge.replace_after_seconds);
+        let mut gone = self.down.lasting(down, patience);
+        // An edge that stands aside gets no new seat, and loses those that it has if that lasts.
+        for (node, ailment) in survey.ailments().filter(|(_, it)| it.fault.is_for_a_spare()) {
+            up.remove(&node);
+            gone.extend((ailment.lasted >= patience).then_some(node));
+        }
         let missed = std::mem::take(&mut *self.control.0.driver.missed.lock());
         gone.extend(missed.into_iter().filter(|node| self.down.0.contains_key(node)));
         // A written-off group stays on the disks that have its last writes.
@@ -296,9 +306,13 @@ impl Driver {
             let usurped = led.leader != wanted[0] && led.status.healthy.contains(&wanted[0]);
             (usurped || set(wanted) != set(&led.status.members)).then_some(*id)
         });
-        let wrongly_led = self.wrongly_led.lasting(wrongly_led, LEADER_GRACE).into_iter();
-        let wrongly_led =
-            wrongly_led.map(|id| Job::SetMembers(id, layout.groups[&id].route.members.clone()));
+        let wrongly_led = self.wrongly_led.lasting(wrongly_led, LEADER_GRACE);
+        // A member that stands aside, or has lent the group, leads no sooner for being asked in every round.
+        let is_declined = |id: &GroupId| survey.declines_groups(layout.groups[id].route.members[0]);
+        self.wrongly_led.0.retain(|id, _| !(wrongly_led.contains(id) && is_declined(id)));
+        let wrongly_led = wrongly_led
+            .into_iter()
+            .map(|id| Job::SetMembers(id, layout.groups[&id].route.members.clone()));
         let is_dead = |id| layout.nodes.get(id).is_some_and(|node| node.state == NodeState::Dead);
         // Dead nodes that return together need each other, to give up what they hold.
         let waiting = survey.nodes.iter().filter(|(node, status)| {
@@ -326,17 +340,16 @@ impl Driver {
     }
 
     fn shifts(&mut self, layout: &Layout, survey: &Survey) -> BTreeMap<String, Vec<Shift>> {
-        let is_calm =
-            |region: &&String| !self.running.contains_key(&Job::Balance((*region).clone()));
-        let regions = layout.regions.keys().filter(is_calm);
-        let shift = |region: &String| (region.clone(), balance::plan(layout, survey, region));
-        let mut shifts: BTreeMap<_, _> =
-            regions.map(shift).filter(|(_, s)| !s.is_empty()).collect();
-        let lasting = self.uneven.lasting(shifts.keys().cloned(), balance::UNEVEN_FOR);
-        // A gap that no move can close must last all over again before the next try.
-        self.uneven.0.retain(|region, _| !lasting.contains(region));
-        shifts.retain(|region, _| lasting.contains(region));
-        shifts
+        let mut all = BTreeMap::new();
+        for region in layout.regions.keys() {
+            if self.running.contains_key(&Job::Balance(region.clone())) {
+                self.balancer.forget(region);
+            } else {
+                let shifts = self.balancer.due(layout, survey, region, self.began.elapsed());
+                all.extend((!shifts.is_empty()).then(|| (region.clone(), shifts)));
+            }
+        }
+        all
     }
 
     fn start(&mut self, jobs: &BTreeSet<Job>, layout: &Layout, material: Material) {
@@ -350,8 +363,9 @@ impl Driver {
             let (control, shared, work) = (self.control.clone(), shared.clone(), job.clone());
             let task = tokio::spawn(async move {
                 tokio::time::sleep(delay).await;
-                // During a sweep there is always more to note, so the rounds would never pause.
-                let wakes = work != Job::NoteRows;
+                // During a sweep there is always more to note, so the rounds would never pause. Nor
+                // would they for a group that answers, and still lacks what it was given.
+                let wakes = !matches!(work, Job::NoteRows | Job::SpreadAgain(_));
                 let outcome = run_job(&control, work, &shared.0, &shared.1).await;
                 if wakes {
                     control.0.driver.wake.notify_one();
@@ -429,7 +443,7 @@ async fn run_job(control: &Control, job: Job, layout: &Layout, material: &Materi
         }
         Job::FinishMoves { source, target } => control.finish_moves(source, target).await,
         Job::FreeStranded { source, target } => control.free_stranded(source, target).await,
-        Job::Spread(app) => control.spread_to_all(&app).await,
+        Job::Spread(app) | Job::SpreadAgain(app) => control.spread_to_all(&app).await,
         Job::NoteRows => control.note_rows(&material.rows_changed).await,
         Job::SetFloors => control.set_floors().await,
         Job::TellOfFloors(group) => control.tell_that_floors_are_set(group).await,

@@ -12,6 +12,8 @@ pub struct Config {
     pub region: String,
     /// How many loops the node's groups are dealt to.
     pub loops: usize,
+    /// How many cores the node has at first, which bounds the slow requests that it runs at once.
+    pub cores: usize,
     /// The lake nodes to ask who ingests what.
     pub lakes: Vec<NodeId>,
     pub jurisdictions: Jurisdictions,
@@ -29,6 +31,8 @@ pub struct Config {
     pub checkpoint_bytes: u64,
     /// Past this, only small writes go on until a checkpoint has ended.
     pub most_unwritten_bytes: u64,
+    /// The memory for large writes in the log, which this node promises to its groups' leaders.
+    pub large_write_bytes: u64,
     /// A checkpoint also starts once anything has waited this long. It spreads its writes over a part of that.
     pub checkpoint_every: Duration,
     /// The most log that is kept on the disk for members that are catching up. Past it, they need another copy.
@@ -62,6 +66,7 @@ impl Config {
             raft: tidewater_replication::Config::new(me, seed),
             region: region.into(),
             loops: 1,
+            cores: 32,
             lakes: Vec::new(),
             jurisdictions: Jurisdictions::default(),
             buffer_bytes: 1 << 30,
@@ -72,6 +77,7 @@ impl Config {
             disk_reserve_bytes: 512 << 20,
             checkpoint_bytes: 256 << 20,
             most_unwritten_bytes: 448 << 20,
+            large_write_bytes: 768 << 20,
             checkpoint_every: Duration::from_secs(120),
             held_log_bytes: 16 << 30,
             chunk_bytes: 256 << 10,

@@ -13,13 +13,15 @@ use crate::chores::UPKEEP_EVERY;
 use crate::env::{CallId, Env, Finished, JobKind, Output, PACE, ShipmentId};
 use crate::group::Group;
 use crate::handover::Handovers;
-use crate::home::Home;
+use crate::home::{Home, SlowTurns};
 use crate::leader::Call;
+use crate::log_memory::LogMemory;
 use crate::pages::Eviction;
 use crate::purge::Purging;
 use crate::queue::Queue;
 use crate::reliability::Reliability;
 use crate::replica::{GroupKey, Replica};
+use crate::slow_line::{self, SlowLine};
 use crate::staged::Staged;
 use crate::tally::Tally;
 use crate::upgrade_memory::UpgradeMemory;
@@ -59,7 +61,7 @@ pub struct Core {
     is_log_short: bool,
     local: LocalGroups,
     /// Only the first loop keeps it, and says in `failing_disk` what it has found.
-    reliability: Reliability,
+    pub(crate) reliability: Reliability,
     failing_disk: Tally,
     /// What the chunks of large writes hold of the node's budget of memory, until the last has come.
     staged_bytes: Tally,
@@ -96,6 +98,7 @@ impl Core {
         let (upgrade_memory, rounds) = (UpgradeMemory::new(&config), Rounds::new(config.loops));
         let (local, mut seeds) = (LocalGroups::default(), StdRng::seed_from_u64(config.raft.seed));
         let (tallies, queued_calls): ([Tally; 9], Tally) = Default::default();
+        let (slow_counts, log_memory): (slow_line::Counts, LogMemory) = Default::default();
         let empty = |raft| {
             let [doubting_folder, slow_requests, sending_groups, rest @ ..] = tallies.clone();
             let [applied_bytes, large_bytes, staged_bytes, failing_disk, groups_led, replicas] =
@@ -109,12 +112,15 @@ impl Core {
                 upgrade_memory: upgrade_memory.clone(),
                 random: StdRng::from_rng(&mut seeds),
                 ingesters: Vec::new(),
+                ingesters_as_of: Default::default(),
                 marks: BTreeMap::new(),
                 recent_marks: BTreeMap::new(),
                 leases: Default::default(),
                 boot_clock_ahead_by: Duration::ZERO,
                 clock: Default::default(),
                 callers: Default::default(),
+                log_memory: log_memory.clone(),
+                slow_turns: SlowTurns::new(SlowLine::new(config.cores, slow_counts.clone())),
                 wants_checkpoint: false,
                 wants_burst: false,
                 replicas_going_aside: 0,
@@ -188,6 +194,7 @@ impl Core {
         if self.env.config.jurisdictions != *jurisdictions {
             self.env.config.jurisdictions = jurisdictions.clone();
             self.groups.values_mut().for_each(|group| group.replica.departures.note_change());
+            self.purge_log_if_outside();
         }
     }
 
@@ -214,7 +221,8 @@ impl Core {
         if self.env.wants_burst || !self.queue.is_empty() {
             return now;
         }
-        let is_throttled = self.groups.values().any(|it| it.is_stirred && it.is_throttled(now));
+        let is_throttled = !self.env.slow_turns.line.is_empty()
+            || self.groups.values().any(|it| it.is_stirred && it.is_throttled(now));
         let pace = if is_throttled { now + PACE } else { Duration::MAX };
         self.env.raft.deadline().min(self.next_upkeep).min(pace).min(self.env.clock.deadline())
     }
@@ -379,6 +387,7 @@ impl Core {
             self.stir_all();
             self.upkeep();
         }
+        self.give_slow_turns();
         loop {
             self.stir_with_raft();
             self.groups.values_mut().for_each(|group| group.propose(&mut self.env));
@@ -481,6 +490,11 @@ impl Core {
         let doubts = homes.any(|(_, group)| group.may_be_old_copy(&self.env));
         self.env.doubting_folder.set(doubts.into());
         self.groups.values_mut().for_each(|group| group.upkeep(&mut self.env));
+        self.tend_slow_turns();
+        self.env.log_memory.upkeep(self.env.now.steady, |(group, id)| {
+            self.groups.get(&group).is_some_and(|it| it.replica.state.staged.contains_key(&id))
+        });
+        self.report_room();
         self.tend_inheritances();
         self.pace_handovers(self.env.raft.has_abdicated());
         self.tend_purge();
@@ -584,6 +598,7 @@ impl Core {
             buffer_cap_bytes: self.env.config.buffer_bytes,
             disk_free_bytes: self.env.room.disk_free,
             has_hung_disk: self.env.raft.unfit() == Some(Unfit::HungDisk),
+            fitness: self.fitness(),
             residue: self.residue(),
             parted: Some(Since::always(self.parted.clone())),
             heard: heard.max().unwrap_or_default(),

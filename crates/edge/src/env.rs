@@ -6,6 +6,8 @@ use crate::callers::Callers;
 use crate::clock::Clock;
 use crate::core::Core;
 use crate::group::Group;
+use crate::home::SlowTurns;
+use crate::log_memory::LogMemory;
 use crate::replica::GroupKey;
 use crate::tally::Tally;
 use crate::upgrade_memory::UpgradeMemory;
@@ -17,7 +19,7 @@ use tidewater_engine::Engine;
 use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::lease::Leases;
 use tidewater_model::shipping::Shipment;
-use tidewater_model::{GroupId, NodeId, Timestamp};
+use tidewater_model::{GroupId, NodeId, SnapshotId, Timestamp};
 use tidewater_replication::{Disk, LogId, Now, Raft, Writing};
 
 /// How often throttled work goes on.
@@ -94,6 +96,8 @@ pub(crate) struct Env {
     pub cache_share: CacheShare,
     /// Each shard's ingester, as the lake last told it.
     pub ingesters: Vec<NodeId>,
+    /// The snapshot that those are from, and when a receipt last named it.
+    pub ingesters_as_of: (SnapshotId, Duration),
     /// The marks that groups had left with others, each with the time at which it arrived here.
     pub marks: BTreeMap<GroupId, (Duration, Timestamp)>,
     /// Those that they left in others' memory, whether or not the lake was late.
@@ -107,8 +111,9 @@ pub(crate) struct Env {
     pub boot_clock_ahead_by: Duration,
     /// The loops in which some group of homes is an old copy, or may turn out to be one.
     pub doubting_folder: Tally,
-    /// Requests that are running on other threads.
+    /// Requests that are running on other threads, or hold something while they wait to.
     pub slow_requests: Tally,
+    pub slow_turns: SlowTurns,
     /// How many of the node's groups had databases leaving at the last upkeep.
     pub sending_groups: Tally,
     pub callers: Callers,
@@ -117,6 +122,7 @@ pub(crate) struct Env {
     pub applied_bytes: Tally,
     /// What the large writes among that hold of the node's budget of memory.
     pub large_bytes: Tally,
+    pub log_memory: LogMemory,
     pub upgrade_memory: UpgradeMemory,
     /// Whether something is waiting for a checkpoint.
     pub wants_checkpoint: bool,

@@ -41,6 +41,7 @@ mod leaders;
 mod lease;
 mod ledger;
 mod lineage;
+mod log_memory;
 mod mended;
 mod moves;
 mod new_failures;
@@ -61,6 +62,7 @@ mod scrub;
 mod sealed;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it feeds the core")]
 mod shell;
+mod slow_line;
 mod staged;
 mod state;
 mod survey;

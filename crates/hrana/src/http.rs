@@ -7,7 +7,7 @@
 use crate::Ending;
 use crate::baton::{Batons, Stream};
 use crate::commands::Expansion;
-use crate::confined::{self, Shape, Watched};
+use crate::confined::{self, Shape, UnreadScript, Watched};
 use crate::cursor::Cursor;
 use crate::in_vain::InVain;
 use crate::mark::{Mark, drivers_sql, has_drivers_fields, is_drivers_batch, may_need_mark};
@@ -73,9 +73,18 @@ pub struct Exchange {
     /// Whether it has a batch with the fields that that client writes.
     has_drivers_fields: bool,
     base_url: Option<String>,
-    /// By how much stored SQL has made the request longer than its body.
+    /// By how much stored SQL and arguments have made the request larger than its body.
     pub copied_bytes: usize,
 }
+
+/// What an argument counts for at least. A body is counted three times, and a value is held twice.
+const ARGUMENT_BYTES: usize = size_of::<tidewater_model::Value>() * 3 / 4;
+
+/// A request that was not read, as its stored SQL comes to this many bytes.
+#[derive(Debug, PartialEq)]
+pub struct Expands(pub usize);
+
+pub type Parsed = Result<(SqlRequest, Exchange)>;
 
 /// Reads a request. `binding` describes where it was sent, and is only called for a baton.
 pub fn parse(
@@ -84,14 +93,40 @@ pub fn parse(
     mark: Option<Mark>,
     batons: &Batons,
     binding: impl FnOnce() -> String,
-) -> Result<(SqlRequest, Exchange)> {
+) -> Parsed {
+    expand(&mut Expansion::default(), (endpoint, json), mark, batons, binding)
+}
+
+/// As [`parse`], but it copies little more than `most_bytes` of stored SQL.
+pub fn parse_within(
+    most_bytes: usize,
+    request: (Endpoint, &[u8]),
+    mark: Option<Mark>,
+    batons: &Batons,
+    binding: impl FnOnce() -> String,
+) -> Result<Parsed, Expands> {
+    let mut expansion = Expansion::default();
+    expansion.most_copied_bytes = Some(most_bytes);
+    match expand(&mut expansion, request, mark, batons, binding) {
+        Ok(_) if expansion.is_only_measured() => Err(Expands(expansion.copied_bytes)),
+        parsed => Ok(parsed),
+    }
+}
+
+fn expand(
+    expansion: &mut Expansion,
+    (endpoint, json): (Endpoint, &[u8]),
+    mark: Option<Mark>,
+    batons: &Batons,
+    binding: impl FnOnce() -> String,
+) -> Parsed {
     let body: Body = read::parse(json)?;
     let stream = body.baton.as_ref().map(|baton| batons.open(baton, &binding())).transpose()?;
     let mut exchange = Exchange::new(endpoint, stream);
-    let (mut expansion, stored) = (Expansion::default(), &exchange.stream.stored);
+    let stored = &exchange.stream.stored;
     let commands = match endpoint {
         Endpoint::Pipeline => {
-            exchange.read_pipeline(required(body.requests, "requests")?, &mut expansion)?
+            exchange.read_pipeline(required(body.requests, "requests")?, expansion)?
         }
         Endpoint::Execute => {
             vec![Command::Execute(expansion.statement(required(body.stmt, "stmt")?, stored)?)]
@@ -100,7 +135,9 @@ pub fn parse(
             vec![expansion.batch(required(body.batch, "batch")?, stored)?]
         }
     };
-    Ok(exchange.start(commands, &expansion, mark))
+    let (request, mut exchange) = exchange.start(commands, expansion, mark);
+    exchange.copied_bytes += (expansion.arguments * ARGUMENT_BYTES).saturating_sub(json.len());
+    Ok((request, exchange))
 }
 
 /// The pipeline that `@libsql/client` sends for `execute`, or for `batch` if there is a `begin`, so that a
@@ -317,15 +354,20 @@ impl Exchange {
     /// or fails with `refusal` if the client shows that.
     pub fn confine(&mut self, request: &mut SqlRequest, refusal: Error) -> Result<Option<Results>> {
         let is_inside = self.stream.standing.names_transaction();
-        let (error, is_autocommit) = match self.shape(request) {
+        let shape = self.shape(request);
+        // It may be a script, whose failure the client would hide. So only a rollback ends a failed transaction.
+        if shape == Shape::Ending(Ending::Commit) {
+            self.watched = Some(Watched { steps: 1, has_failed: !is_inside });
+        }
+        let error = match shape {
             Shape::Other => return Err(refusal),
             // If this was a script, the next ones must not commit outside the transaction that it meant.
             Shape::Begin if !is_inside => {
                 self.watched = Some(Watched { steps: 1, has_failed: true });
                 self.is_refused_begin = true;
-                (refusal, false)
+                refusal
             }
-            Shape::Ending(Ending::Commit) if !is_inside => (confined::nothing_to_commit(), true),
+            Shape::Ending(Ending::Commit) if !is_inside => confined::nothing_to_commit(),
             Shape::Ending(Ending::Commit) if self.is_astray() && !self.sent.is_withheld => {
                 self.stream.standing.lose();
                 (*request, self.sent) =
@@ -338,7 +380,7 @@ impl Exchange {
             }
         };
         let batch = confined::failed_at_once(1, error.into());
-        Ok(Some(vec![Ok(batch), Ok(Output::Autocommit(is_autocommit))]))
+        Ok(Some(vec![Ok(batch), Ok(Output::Autocommit(false))]))
     }
 
     /// If the request is a script, has its failure reach the client's next `commit()`, and says so.
@@ -551,6 +593,16 @@ pub struct Reply {
     baton: Option<String>,
     /// Clients keep it for the life of a connection, so it never names another node or region.
     base_url: Option<String>,
+}
+
+impl Reply {
+    /// The client is told that it has a transaction, so that its `commit()` sends a `COMMIT`, which fails.
+    pub fn refusing(script: UnreadScript, error: Error) -> Self {
+        let answered = [None, None].into_iter().chain(script.closes.then_some(Some("close")));
+        let results = [confined::failed_at_once(1, error.into()), Output::Autocommit(false)];
+        let (answered, results) = (answered.collect(), results.map(Ok).into());
+        Self { endpoint: Endpoint::Pipeline, answered, results, baton: None, base_url: None }
+    }
 }
 
 impl Encode for Reply {

@@ -17,7 +17,7 @@ use crate::read::plan::Target;
 use crate::read::scan::{deleted, read};
 use crate::read::source::{Purpose, Values, Want};
 use crate::{ALL_DATABASES, Cut, Lake, Rows};
-use futures::{TryStreamExt, future::try_join_all};
+use futures::{FutureExt, TryStreamExt, future::try_join_all};
 use object_store::{ObjectStoreExt, PutOptions, path::Path};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -58,6 +58,8 @@ pub(crate) enum Call {
     Step(crate::compact::Errand),
     /// The committer has committed this snapshot. Replies `()` once the node is its [witness](crate::witness).
     Announce(Since<4, SnapshotId>),
+    /// The caller has kept this snapshot, whose announcement missed it. Replies whether it is the committer's last.
+    Volunteer(Since<5, SnapshotId>),
 }
 
 pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
@@ -96,6 +98,7 @@ pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
         lake.objects.is_inherited.store(node.is_inherited(), Relaxed);
         if is_read {
             lake.announce(node.trouble(), &mut warned);
+            lake.after_read();
         }
         let may_found = node.heard() == Heard::default();
         for output in out.drain(..) {
@@ -197,8 +200,13 @@ impl Lake {
                 None
             }
             Call::Announce(snapshot) => {
-                self.objects.canvass.as_ref()?.witness().note_announced(*snapshot);
-                call.reply(&());
+                let mut witness = self.objects.canvass.as_ref()?.witness();
+                witness.note_announced(*snapshot);
+                self.spawn(witness.written().map(move |_| call.reply(&())));
+                None
+            }
+            Call::Volunteer(snapshot) => {
+                call.reply(&self.take_volunteer(self.objects.canvass.as_ref()?, *snapshot));
                 None
             }
             Call::Wake => {
@@ -361,7 +369,7 @@ impl Lake {
         let (written, bytes) =
             bundle(try_join_all(Vec::from_iter(files.into_iter().map(encode))).await?);
         let path = written[0].fresh.file.id.path(Some(first), Kind::Parquet);
-        self.objects.put(&path, bytes.clone()).await?;
+        self.put_fresh(&path, id, bytes.clone()).await?;
         written.iter().for_each(|it| self.objects.cache.originals.keep(&it.fresh.file, &bytes));
         Ok(written)
     }

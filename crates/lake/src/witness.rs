@@ -5,13 +5,16 @@
 //! after [`HEARING_TIME`]. By then each of them has read a commit that was not announced to it, or knows that it has missed
 //! some time. Every node also keeps the highest id in a [file](crate::kept_id), for when all of them restart. One that has
 //! lost that file may have been the only witness, so it counts as silent until it learns of a later id.
+//!
+//! A node that an announcement has missed, as when it was just starting, offers itself as a witness when it reads that commit.
 
 use crate::Lake;
 use crate::canvass::{Canvass, answer_time};
-use crate::kept_id::KeptId;
+use crate::kept_id::{Keeper, KeptId};
 use crate::manifest::Head;
 use crate::newest::HEARING_TIME;
 use crate::node::Call;
+use futures::future::OptionFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
@@ -39,7 +42,7 @@ impl Testimony {
 #[derive(Default)]
 pub(crate) struct Witness {
     pub testimony: Testimony,
-    file: Option<KeptId>,
+    file: Option<Keeper>,
     /// The last of this node's commits that another has acknowledged.
     shared: SnapshotId,
     /// Since when none has acknowledged any.
@@ -50,6 +53,7 @@ impl Witness {
     pub fn open(folder: Option<&Path>) -> Self {
         let file = folder.and_then(KeptId::open);
         let highest = file.as_ref().and_then(KeptId::read).unwrap_or_default();
+        let file = file.map(Keeper::start);
         Self { testimony: Testimony { highest, announced: None }, file, ..Self::default() }
     }
 
@@ -57,14 +61,24 @@ impl Witness {
     pub fn keep(&mut self, id: SnapshotId) {
         if id > self.testimony.highest {
             self.testimony.highest = id;
-            self.file.iter().for_each(|file| file.write(id));
+            self.file.iter().for_each(|file| file.keep(id));
         }
+    }
+
+    /// Whoever tells of an id waits for this first, without the lock.
+    pub fn written(&self) -> OptionFuture<impl Future<Output = ()> + use<>> {
+        self.file.as_ref().map(Keeper::written).into()
     }
 
     /// Notes a commit of this node's, or one that was announced to it.
     pub fn note_announced(&mut self, id: SnapshotId) {
         self.keep(id);
         self.testimony.announced = self.testimony.announced.max(Some(id));
+    }
+
+    /// Notes that another node has kept one of this node's commits.
+    fn note_shared(&mut self, id: SnapshotId) {
+        (self.shared, self.alone_since) = (self.shared.max(id), None);
     }
 
     fn may_tell(&self, id: SnapshotId) -> bool {
@@ -84,10 +98,31 @@ impl Lake {
         canvass.witness().alone_since.get_or_insert_with(Instant::now);
         while let Some(answer) = answers.next().await {
             if answer.is_ok() {
-                let mut witness = canvass.witness();
-                (witness.shared, witness.alone_since) = (witness.shared.max(*id), None);
+                canvass.witness().note_shared(*id);
             }
         }
+    }
+
+    /// Has the committer count on this node for a commit that was not announced to it. A node that has forgotten
+    /// its ids can't, since the store may have gone back behind them.
+    pub(crate) async fn volunteer(&self, canvass: &Canvass, head: &Head) {
+        let (own, committer) = (canvass.witness().testimony, head.committer);
+        if committer == self.net.me() || own.is_blank() || own.announced >= Some(head.snapshot) {
+            return;
+        }
+        let Some(id) = Since::new(head.version, head.snapshot) else { return };
+        canvass.keep(*id).await;
+        let (call, patience) = (Call::Volunteer(id), answer_time(&self.net, committer));
+        if let Ok(true) = self.net.call(committer, Service::Lake, &call, patience).await {
+            canvass.witness().note_announced(*id);
+        }
+    }
+
+    /// Says whether the commit is this node's last. It stops going on alone before it looks, so that it gives out
+    /// no later id behind the volunteer's back.
+    pub(crate) fn take_volunteer(&self, canvass: &Canvass, id: SnapshotId) -> bool {
+        canvass.witness().note_shared(id);
+        canvass.testimony().announced == Some(id) && self.objects.latest().snapshot == id
     }
 
     /// Whether this node, as the committer, may give out the id of one of its commits. Until an update is finalized

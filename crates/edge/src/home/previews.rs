@@ -10,7 +10,6 @@
 
 use super::Home;
 use super::ran::sql_reply;
-use super::slow::SLOW_REQUESTS;
 use crate::entry::Item;
 use crate::env::JobKind;
 use crate::leader::{Call, Found, Preview, PreviewKey, Ticket, WantedPreview};
@@ -49,10 +48,12 @@ impl Home<'_> {
 
     /// Takes a call that needs an upgrade, which can't have the lock. A client may keep that for long,
     /// so a read that names no version goes on, if a preview shows that the upgrade makes no difference to it.
-    pub(super) fn preview_or_enqueue(&mut self, call: Call) {
+    pub(super) fn preview_or_enqueue(&mut self, mut call: Call) {
         let db = call.db();
         let is_held_by_client = self.lock(db).client_since().is_some();
-        match self.version_to_preview(&call).filter(|_| is_held_by_client) {
+        let version = self.version_to_preview(&call);
+        call.reads_after_upgrade = version.is_some();
+        match version.filter(|_| is_held_by_client) {
             Some(version) if call.sql().1.version.is_none() && self.is_quick_to_preview(db) => {
                 let refusal = Code::Unavailable.error("the upgrade waits for a transaction");
                 self.want_preview(call, version, refusal, true);
@@ -196,8 +197,8 @@ impl Home<'_> {
         if !self.lock(db).has_room_for_slow_read(&call) {
             return self.enqueue_read(call);
         }
-        if self.env.slow_requests.total() >= SLOW_REQUESTS {
-            return self.shed(id);
+        if !self.may_start_slowly(&call) {
+            return self.await_slow_turn(call);
         }
         let Ok(unsettled) = self.unsettled(&call, &wanted) else {
             return self.do_without_preview(call, wanted);
@@ -225,7 +226,7 @@ impl Home<'_> {
             }
             (call, old.fault.take().map_or(Ok(outcome), Err))
         };
-        self.spawn_in(JobKind::Slow, Some(id), work, move |home, (call, outcome)| {
+        self.spawn_sql(JobKind::Slow, (db, id), work, move |home, (call, outcome)| {
             home.leader.locks.end_slow_read(&call, false);
             let (reply, saw) = match outcome {
                 Ok(_)

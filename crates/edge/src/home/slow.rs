@@ -3,30 +3,28 @@
 //! A request that means to write takes its database's lock at once, so that it runs only once. Any
 //! other is tried as a read over a snapshot, which holds up nobody.
 
-use super::Home;
 use super::commit::Prepared;
 use super::ground::Ground;
 use super::ran::{Ran, rolled_back, sql_reply};
+use super::{Home, after_snapshot};
 use crate::callers::SlowCall;
-use crate::env::JobKind;
-use crate::leader::{Began, Call, Latest, Ticket};
+use crate::leader::{Began, Call, Key, Latest, Ticket};
 use crate::pages::{Fault, View};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_engine::{Budget, Client, Context, Done, Outcome, Transaction, Writes};
 use tidewater_model::home::Refusal;
+use tidewater_model::limits::STATEMENT_TIME;
 use tidewater_model::sql::Output;
 use tidewater_model::{Code, Position};
 use tidewater_replication::Disk;
 
-/// How many requests a node runs on other threads at once.
-pub(super) const SLOW_REQUESTS: u64 = 256;
 /// No result of this size fits the small budget.
 const LARGE_BYTES: usize = 512 << 10;
 
 impl Home<'_> {
-    /// Runs a request on another thread, over a snapshot of its database. A transaction comes
-    /// with the time at which it began.
+    /// Runs a request that has its turn on another thread, over a snapshot of its database. A transaction
+    /// comes with the time at which it began.
     pub(super) fn run_slowly(
         &mut self,
         mut call: Call,
@@ -38,7 +36,7 @@ impl Home<'_> {
         let (db, id) = (call.db(), call.id);
         let (setting, place) = (self.setting(db), self.next_place(db, false));
         let holds_lock = transaction.as_ref().is_some_and(|(it, _)| !it.is_read_only());
-        let kind = if holds_lock || self.is_catalog() { JobKind::Any } else { JobKind::Slow };
+        let kind = self.kind_of_job(holds_lock);
         let age = match &transaction {
             Some((it, _)) if it.is_large() => Duration::ZERO,
             Some((_, began)) => self.env.since(*began),
@@ -50,11 +48,14 @@ impl Home<'_> {
             let pins = call.pins_pages && writes == Writes::Locked;
             let mut pages = ground.reader(disk, pins);
             let request = call.sql().1;
-            let context = setting.context(&mut pages, writes, Budget::Full);
+            let context = setting.context(&mut pages, writes.clone(), Budget::Full);
             let context = Context { client: Some(&client), ..context };
             let outcome = match transaction {
                 None if let Some(refusal) = &call.refusal => {
                     setting.engine.repeat_or_refuse(request, context, refusal)
+                }
+                None if call.has_left_snapshot => {
+                    after_snapshot::run(&setting, request, &mut pages, writes, &client)
                 }
                 None => setting.engine.run(request, context),
                 Some((transaction, _)) => (setting.engine.resume(transaction, request, context))
@@ -64,7 +65,7 @@ impl Home<'_> {
             drop(pages);
             (call, ground.fetched(), Ran::new(disk, outcome, fault, ground, place))
         };
-        self.spawn_in(kind, Some(id), work, |home, (call, fetched, ran)| {
+        self.spawn_sql(kind, (db, id), work, |home, (call, fetched, ran)| {
             home.leader.cache.adopt(fetched);
             then(home, call, ran);
         });
@@ -87,8 +88,8 @@ impl Home<'_> {
     /// Whether a try on the core's thread would most likely be thrown away. A wrong guess costs one
     /// hop, and is then forgotten.
     pub(super) fn should_start_slowly(&mut self, call: &Call) -> bool {
-        self.lock(call.db()).expects_large_read(call)
-            && self.env.slow_requests.total() < SLOW_REQUESTS
+        self.is_turn_of(call)
+            || self.lock(call.db()).expects_large_read(call) && self.may_start_slowly(call)
     }
 
     /// Tries a slow request as a read, which holds nobody up.
@@ -97,8 +98,8 @@ impl Home<'_> {
         if !self.lock(db).has_room_for_slow_read(&call) {
             return self.enqueue_read(call);
         }
-        if self.env.slow_requests.total() >= SLOW_REQUESTS && !self.is_catalog() {
-            return self.shed(call.id);
+        if !self.may_start_slowly(&call) {
+            return self.await_slow_turn(call);
         }
         let view = match self.view(db) {
             Ok(view) => view,
@@ -178,30 +179,36 @@ impl Home<'_> {
         if self.lock(db).is_held() {
             return self.enqueue(db, call);
         }
-        let (writes, began) = (self.writes(db, weight), self.begin_work(db));
-        self.lock(db).take_for(&call, began.at);
-        self.run_slowly(call, Ground::Newest(view), writes, None, move |home, call, ran| {
-            home.finish_locked(call, ran, began);
+        if !call.keeps_its_place && !self.may_start_slowly(&call) {
+            return self.await_slow_turn(call);
+        }
+        let now = self.env.now.steady;
+        let key = self.lock(db).take_for(&call, now);
+        self.in_slow_turn(call, move |home, call| {
+            let (writes, began) = (home.writes(db, weight), home.begin_work(db));
+            home.run_slowly(call, Ground::Newest(view), writes, None, move |home, call, ran| {
+                home.finish_locked(key, call, ran, began);
+            });
         });
     }
 
     /// Ends a request that holds its database's lock.
-    pub(super) fn finish_locked(&mut self, call: Call, ran: Ran, began: Began) {
+    pub(super) fn finish_locked(&mut self, key: Key, call: Call, ran: Ran, began: Began) {
         let (db, request) = call.sql();
         let repeatable = request.session.transaction.is_none();
         if let Ran::Rewrote(done, rewrite, view) = ran {
-            return self.commit_large((call, done, began), rewrite, view);
+            return self.commit_large(key, (call, done, began), rewrite, view);
         }
         if let Ran::Done(done, Some(prepared)) = ran {
             return self.in_turn(prepared.want(), Some(call.id), move |home, turn| match turn {
-                Ok(_) => home.commit_locked(call, done, prepared, began),
+                Ok(_) => home.commit_locked(key, call, done, prepared, began),
                 Err(error) => {
-                    home.lock(db).release();
+                    home.release(key);
                     home.fail(&call, error);
                 }
             });
         }
-        self.lock(db).release();
+        self.release(key);
         match ran {
             Ran::Done(done, _) => self.reply(&call, done, began, None),
             Ran::Rewrote(..) => unreachable!("it has been taken over"),
@@ -214,15 +221,31 @@ impl Home<'_> {
         }
     }
 
-    fn commit_locked(&mut self, call: Call, done: Done, prepared: Prepared, began: Began) {
-        let ((db, request), weight) = (call.sql(), prepared.weight());
+    /// Another try could only end after its client has given up.
+    fn has_waited_too_long(&self, call: &Call) -> bool {
+        call.began_slowly.is_some_and(|it| self.env.since(it) > STATEMENT_TIME)
+    }
+
+    fn commit_locked(
+        &mut self,
+        key: Key,
+        call: Call,
+        done: Done,
+        prepared: Prepared,
+        began: Began,
+    ) {
+        let ((_, request), weight) = (call.sql(), prepared.weight());
         let repeatable = request.session.transaction.is_none();
         self.commit_prepared(prepared, began, Some(call.id), move |home, logged| {
-            home.lock(db).release();
+            home.release(key);
             match logged {
                 Ok(ticket) => home.reply(&call, done, began, Some(ticket)),
                 // Run again, each statement gets the error that it now deserves.
-                Err(error) if repeatable && error.code != Code::NotHome => {
+                Err(error)
+                    if repeatable
+                        && error.code != Code::NotHome
+                        && !home.has_waited_too_long(&call) =>
+                {
                     home.write_slowly(call, weight)
                 }
                 Err(error) => home.fail(&call, error),

@@ -7,9 +7,9 @@
 //! transaction is made again from its trail on another thread, and stays off the core from then on.
 
 use super::Home;
+use super::after_snapshot::{begins_with_ending, goes_on};
 use super::ground::Ground;
 use super::ran::{Ran, rolled_back};
-use crate::env::JobKind;
 use crate::leader::{Began, Call, Open, Snapshot, Ticket};
 use crate::pages::{Cache, Fault, Lasting, View};
 use crate::replica::Replica;
@@ -79,7 +79,13 @@ impl Home<'_> {
                 },
                 _ => Writes::Locked,
             };
+            if writes == Writes::Locked && begins_with_ending(request) && goes_on(request) {
+                return self.leave_snapshot(call, snapshot);
+            }
             return self.resume_snapshot(call, snapshot, writes);
+        }
+        if call.has_left_snapshot && only_reads(request) {
+            return self.read_slowly(call);
         }
         // This may repeat a commit that is still under way, and must not be told that it failed.
         if self.lock(db).is_held_by(id) {
@@ -92,13 +98,13 @@ impl Home<'_> {
         match self.lock(db).take_writer(|open| open.id() == id) {
             Some(open) => self.resume_locked(call, *open, view),
             // The engine says why it ended, unless it repeats a commit that had an idempotency key.
-            None => self.run_inline(call, 0),
+            None => self.run_inline(Call { has_left_snapshot: false, ..call }, 0),
         }
     }
 
     fn resume_locked(&mut self, call: Call, open: Open, view: View) {
         let db = call.db();
-        self.lock(db).take_for(&call, open.began());
+        let key = self.lock(db).take_for(&call, open.began());
         // The engine holds its earlier statements to whatever has been published since.
         let (writes, began) =
             (self.writes(db, 0), Began { at: open.began(), ..self.begin_work(db) });
@@ -113,7 +119,7 @@ impl Home<'_> {
                     ran.roll_back_writer();
                 }
                 let at = if ran.has_begun_anew() { now } else { began.at };
-                home.finish_locked(call, ran, Began { at, ..began });
+                home.finish_locked(key, call, ran, Began { at, ..began });
             },
         );
     }
@@ -170,7 +176,9 @@ impl Home<'_> {
         let (began, mut transaction) = (open.began(), open.resume());
         self.make_large_if_asked(&call, &mut transaction);
         let Some(trail) = transaction.take_trail() else {
-            return self.carry_on_slowly(call, basis, (transaction, began), then);
+            return self.in_slow_turn(call, move |home, call| {
+                home.carry_on_slowly(call, basis, (transaction, began), then);
+            });
         };
         let (db, request) = call.sql();
         let (setting, place) = (self.setting(db), self.next_place(db, false));
@@ -189,11 +197,13 @@ impl Home<'_> {
                 let ran = Ran::new(&*self.env.disk, outcome, fault, basis.ground, place);
                 then(self, call, ran);
             }
-            Err(trail) => self.retrace(call, basis, trail, began, then),
+            Err(trail) => self.in_slow_turn(call, move |home, call| {
+                home.retrace(call, basis, trail, began, then);
+            }),
         }
     }
 
-    /// There is one holder of the lock, but a database's snapshots must take turns.
+    /// For a call that has its turn. There is one holder of the lock, but a database's snapshots must take turns.
     fn carry_on_slowly(
         &mut self,
         call: Call,
@@ -202,6 +212,10 @@ impl Home<'_> {
         then: impl FnOnce(&mut Home<'_>, Call, Ran) + Send + 'static,
     ) {
         let db = call.db();
+        // The database of a snapshot may have gone meanwhile.
+        if self.find(db).is_err() {
+            return self.dispatch(call);
+        }
         let Ground::Snapshot(view) = ground else {
             return self.run_slowly(call, ground, writes, Some(open), then);
         };
@@ -226,21 +240,16 @@ impl Home<'_> {
     ) {
         metrics::counter!("tidewater_slow_requests_total").increment(1);
         let engine = self.env.engine.clone();
-        let kind = match basis.ground {
-            Ground::Snapshot(_) => JobKind::Slow,
-            Ground::Newest(_) => JobKind::Any,
-        };
+        let kind = self.kind_of_job(matches!(basis.ground, Ground::Newest(_)));
         let work = move |disk: &dyn Disk| {
             let mut pages = basis.ground.reader(disk, false);
             let (made, fault) = (engine.retrace(trail, &mut pages), pages.fault.take());
             drop(pages);
             (made, fault, basis)
         };
-        self.spawn_in(kind, Some(call.id), work, move |home, made| match made {
+        self.spawn_sql(kind, (call.db(), call.id), work, move |home, made| match made {
             (_, Some(fault), _) => then(home, call, Ran::Faulted(fault)),
             (Err(error), ..) => then(home, call, Ran::NotDone(Outcome::Refused(error))),
-            // The database of a snapshot may have gone meanwhile.
-            _ if home.find(call.db()).is_err() => home.dispatch(call),
             (Ok(open), _, basis) => home.carry_on_slowly(call, basis, (open, began), then),
         });
     }

@@ -30,6 +30,8 @@ mod reseeds;
 mod residency;
 mod restarts;
 mod serving;
+mod sick_disks;
 mod stops;
 mod storage;
 mod sweeps;
+mod turns;

@@ -197,7 +197,8 @@ pub(super) async fn fork(
         }
         let release = shared.live_release(source.app, version)?;
         let made = OpenFile::new(shared, &release.new_database(shared)?)?;
-        let whole = WholeFork::of(shared, [&file, &made], &release)?;
+        let succeeds = (*source.name == *name).then_some(&source);
+        let whole = WholeFork::of(shared, [&file, &made], &release, succeeds)?;
         let mut copy = wait(shared.control.reserve(Wanted { name, region, app }, version))?;
         let noted = wait(shared.control.note_fork(source.db, copy.db()));
         // An erasure that this node has yet to hear of will list the copy.
@@ -289,7 +290,7 @@ pub(super) async fn begin(
     }
     let versions = versions(&history.0.control, app.as_deref()).await?;
     let versions = versions.up_to(versions.open_to(&name, Version(0), false));
-    let late = versions.imported_last()?;
+    let (late, refilled) = (versions.imported_last()?, versions.refilled_by_import()?);
     let versions = Vec::from_iter(versions.between(versions.oldest_live(), versions.newest()));
     let newest = versions.last();
     let version = newest.map_or(Version(0), |newest| newest.version);
@@ -314,7 +315,7 @@ pub(super) async fn begin(
     history.park(copy);
     Ok(Json(json!({
         "id": id, "schema": schema, "declared": declared, "reserved": reserved, "retyped": untyped,
-        "late": late, "last": last,
+        "late": late, "refilled": refilled, "last": last,
     })))
 }
 

@@ -2,10 +2,12 @@
 
 mod bursts;
 mod changes;
+mod contractions;
 mod differential;
 mod earlier;
 mod fleet;
 mod forms;
+mod formulas;
 mod in_step;
 mod laws;
 mod locks;
