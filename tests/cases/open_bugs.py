@@ -10,7 +10,6 @@ OPEN_BUGS = {
     "members/stop_large_replies_fail_for_good_over_a_link_that_dials_one_way": "reads of 5,000 rows",
     "overload/stop_edge_that_is_short_of_cpu_keeps_its_groups_beside_idle_neighbours": "of one edge's share",
     "overload/stop_transaction_behind_a_websockets_bulk_load_is_rolled_back": "tx FAILED",
-    "overload/stop_transaction_that_drew_a_random_rowid_always_conflicts": "CONFLICT",
     "recovery/stop_wrong_clock_of_the_embedded_store_stops_the_lake": "the lake answers",
     "recovery/stop_update_on_an_old_store_does_not_resume_with_the_newest": "is ahead of it",
     "replicas/promise_leader_that_returns_after_being_declared_dead_fills_parted": "parted/ has",

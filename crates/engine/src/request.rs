@@ -344,6 +344,12 @@ fn serve(
     progress: Progress,
 ) -> Result<Done, Stop> {
     let shape_before = host.capture.borrow().committed_shape().clone();
+    if !request.close {
+        // A transaction that stays open must draw the same rowids if it is made again from its trail.
+        let mut seed = [0; 8];
+        host.random_for("rowids").fill(&mut seed);
+        tidewater_sqlite::seed_rowids(&connection.handle, u64::from_le_bytes(seed) | 1);
+    }
     let session = request.session.clone();
     let mut runner = Runner {
         shared,
