@@ -19,7 +19,10 @@ Only the last was built. The others were dropped by reasoning, and have no numbe
 
 **The line** (`edge/src/slow_line.rs`) is part of the core, so the simulation runs it. Work counts against the cores only for its first 50 ms, two for each core.
 Databases take turns in order, and every other turn goes to the newest database whose work has lately been short. With four running for each core, those in order start
-ever more slowly. A new request waits with no lock, so its database's short writes go on. A transaction's request waits too, but is never refused.
+ever more slowly. A new request waits with no lock, so its database's short writes go on. A transaction's request waits too, but gets every other turn and is never refused.
+
+A tester of the first version found two mistakes. A transaction went first only within its database, so each of its statements waited a whole round with the lock held: 49 s in place of 2.
+And the pace held even after its call had ended, so 24 parallel reads of 10 ms took 21 s beside long statements. Now an end lifts the pace, and short work earns its database another turn.
 
 A crowd is served to the last, for up to 30 s. A line that has grown for 2 s is an overload, and is then cut to 250 ms, so no backlog outlasts it.
 

@@ -3,8 +3,9 @@
 //! Only *young* work counts against the cores. Work that outlasts its youth shares them in
 //! [slices](tidewater_engine::share_cores) instead, so no long statement keeps another from starting.
 //!
-//! Databases take turns in order. Every other turn goes to the newest *newcomer*: a database that had nothing
-//! waiting, and whose work has lately been short. So a light database hardly waits behind a crowd.
+//! Calls that hold a lock or a transaction get every other turn. For the rest, databases take turns in order.
+//! Every other one of those goes to the newest *newcomer*: a database that had nothing waiting and whose work has
+//! lately been short, or else one whose short work has just ended. So a light database hardly waits behind a crowd.
 
 use crate::env::CallId;
 use crate::tally::Tally;
@@ -17,9 +18,11 @@ const YOUTH: Duration = Duration::from_millis(50);
 /// Some work waits for the disk, and a core must not idle while the next is handed to it.
 const YOUNG_FOR_A_CORE: u64 = 2;
 /// With this many running for each core, more would only make them all miss their time limits. Calls then
-/// start in order at a pace, which is so much for each that a core has.
+/// start in order once the last has ended, or at a pace, which is so much for each that a core has.
 const CROWD_FOR_A_CORE: u64 = 4;
 const PACE_IN_A_CROWD: Duration = Duration::from_millis(100);
+/// Work is short if it needs at most one slice after its youth. It waits so long for that, for each that a core has.
+const SLICE_WAIT: Duration = Duration::from_millis(20);
 /// Each has a thread and a connection.
 const MOST_RUNNING: u64 = 512;
 const MOST_WAITING: usize = 16_384;
@@ -43,13 +46,16 @@ pub struct SlowLine<T> {
     /// The databases that have calls waiting, by their places.
     order: BTreeMap<u64, (DbId, VecDeque<Waiting<T>>)>,
     places: FxHashMap<DbId, u64>,
+    holders: VecDeque<Waiting<T>>,
+    last_was_holder: bool,
     last_place: u64,
     length: usize,
     /// Their places, and when they came.
     newcomers: VecDeque<(u64, Duration)>,
     heavy_until: FxHashMap<DbId, Duration>,
     last_went_in_order: bool,
-    paced_until: Duration,
+    /// The last call that started in order, while it runs, and when the next may follow it in a crowd.
+    pace: Option<(CallId, Duration)>,
     /// Oldest first, each with its start.
     young: VecDeque<(CallId, DbId, Duration)>,
     counts: Counts,
@@ -67,7 +73,7 @@ pub struct Counts {
 struct Waiting<T> {
     what: T,
     since: Duration,
-    /// It holds a lock or a transaction, so it goes first in its database, and no overload cuts its wait short.
+    /// No overload cuts such a call's wait short.
     is_holder: bool,
 }
 
@@ -106,7 +112,9 @@ impl<T> SlowLine<T> {
             newcomers,
             heavy_until,
             last_went_in_order: false,
-            paced_until: Duration::ZERO,
+            pace: None,
+            holders: VecDeque::new(),
+            last_was_holder: false,
             young,
             counts,
             growth,
@@ -151,19 +159,33 @@ impl<T> SlowLine<T> {
         self.young.push_back((call, db, now));
         self.counts.young.add(1);
         self.counts.running.add(1);
-        if self.last_went_in_order {
-            let for_a_core = self.counts.running.total() / self.cores;
-            self.paced_until = now + PACE_IN_A_CROWD * for_a_core as u32;
+        if self.last_went_in_order && !self.last_was_holder {
+            self.pace = Some((call, now + PACE_IN_A_CROWD * self.running_for_a_core()));
         }
     }
 
-    pub fn note_end(&mut self, call: CallId) {
+    fn running_for_a_core(&self) -> u32 {
+        (self.counts.running.total() / self.cores) as u32
+    }
+
+    pub fn note_end(&mut self, call: CallId, db: DbId, began: Duration, now: Duration) {
+        if now < began + YOUTH + SLICE_WAIT * self.running_for_a_core()
+            && let Some(place) = self.places.get(&db)
+        {
+            self.newcomers.push_front((*place, now));
+        }
+        self.pace.take_if(|it| it.0 == call);
         self.young.retain(|it| it.0 != call);
         self.counts.young.set(self.young.len() as u64);
         self.counts.running.subtract(1);
     }
 
     pub fn add(&mut self, db: DbId, what: T, is_holder: bool, now: Duration) {
+        let waiting = Waiting { what, since: now, is_holder };
+        self.length += 1;
+        if is_holder {
+            return self.holders.push_back(waiting);
+        }
         if !self.places.contains_key(&db) {
             self.put_last(db, VecDeque::new());
             if self.heavy_until.get(&db).is_none_or(|until| now >= *until) {
@@ -171,9 +193,7 @@ impl<T> SlowLine<T> {
             }
         }
         let (_, calls) = self.order.get_mut(&self.places[&db]).expect("it has a place");
-        let at = if is_holder { calls.partition_point(|it| it.is_holder) } else { calls.len() };
-        calls.insert(at, Waiting { what, since: now, is_holder });
-        self.length += 1;
+        calls.push_back(waiting);
     }
 
     fn put_last(&mut self, db: DbId, calls: VecDeque<Waiting<T>>) {
@@ -187,20 +207,27 @@ impl<T> SlowLine<T> {
         if !self.has_room(now) || self.is_empty() {
             return None;
         }
+        let is_for_a_holder = !self.last_was_holder && !self.holders.is_empty();
+        let other = (!is_for_a_holder).then(|| self.take_by_database(now)).flatten();
+        let Waiting { what, since, is_holder } = other.or_else(|| self.holders.pop_front())?;
+        (self.length, self.last_was_holder) = (self.length - 1, is_holder);
+        Some((what, since))
+    }
+
+    fn take_by_database(&mut self, now: Duration) -> Option<Waiting<T>> {
         let is_crowded = self.counts.running.total() >= CROWD_FOR_A_CORE * self.cores;
-        let may_go_in_order = !is_crowded || now >= self.paced_until;
+        let may_go_in_order = !is_crowded || self.pace.is_none_or(|(_, until)| now >= until);
         let is_for_a_newcomer = self.last_went_in_order || !may_go_in_order;
         let newcomer = is_for_a_newcomer.then(|| self.take_newcomer(now)).flatten();
         let first = self.order.keys().next().copied().filter(|_| may_go_in_order);
         let (db, mut calls) = self.order.remove(&newcomer.or(first)?)?;
         self.last_went_in_order = newcomer.is_none();
-        let Waiting { what, since, .. } = calls.pop_front().expect("only a call makes a place");
-        self.length -= 1;
+        let first = calls.pop_front();
         self.places.remove(&db);
         if !calls.is_empty() {
             self.put_last(db, calls);
         }
-        Some((what, since))
+        first
     }
 
     fn take_newcomer(&mut self, now: Duration) -> Option<u64> {
@@ -233,12 +260,16 @@ impl<T> SlowLine<T> {
 
     fn extract(&mut self, is_wanted: impl Fn(&Waiting<T>) -> bool) -> Vec<T> {
         let mut taken = Vec::new();
-        self.order.retain(|_, (db, calls)| {
+        let mut take_from = |calls: &mut VecDeque<Waiting<T>>| {
             if calls.iter().any(&is_wanted) {
                 let (wanted, rest): (VecDeque<_>, _) = calls.drain(..).partition(&is_wanted);
                 taken.extend(wanted.into_iter().map(|it| it.what));
                 *calls = rest;
             }
+        };
+        take_from(&mut self.holders);
+        self.order.retain(|_, (db, calls)| {
+            take_from(calls);
             if calls.is_empty() {
                 self.places.remove(db);
             }
@@ -261,7 +292,7 @@ mod tests {
         line: SlowLine<(u64, f64)>,
         now: u64,
         calls: u64,
-        running: Vec<(CallId, u64, f64)>,
+        running: Vec<(CallId, u64, f64, Duration)>,
         most_running: usize,
         /// The database of each call that has started, and how long that had waited.
         waits: Vec<(u64, u128)>,
@@ -289,14 +320,14 @@ mod tests {
             while let Some(((db, cost), since)) = self.line.next(now) {
                 self.calls += 1;
                 self.line.note_start(CallId(self.calls), DbId(db), now);
-                self.running.push((CallId(self.calls), db, cost));
+                self.running.push((CallId(self.calls), db, cost, now));
                 self.waits.push((db, (now - since).as_millis()));
             }
             self.most_running = self.most_running.max(self.running.len());
             let share = (CORES as f64 / self.running.len() as f64).min(1.0);
             self.running.iter_mut().for_each(|it| it.2 -= share);
             let ended = Vec::from_iter(self.running.extract_if(.., |it| it.2 <= 0.0));
-            ended.iter().for_each(|it| self.line.note_end(it.0));
+            ended.iter().for_each(|it| self.line.note_end(it.0, DbId(it.1), it.3, now));
             ended.into_iter().map(|it| it.1).collect()
         }
 
@@ -330,6 +361,30 @@ mod tests {
         let mut edge = Edge::new();
         (0..100).for_each(|db| edge.send(db, f64::MAX));
         assert!(edge.run_beside_a_light_one(20_000, |_, _| {}) <= 100);
+    }
+
+    #[test]
+    fn a_page_of_short_reads_is_not_paced_by_long_statements_that_run_or_wait() {
+        for long in [24, 200] {
+            let mut edge = Edge::new();
+            (0..long).for_each(|db| edge.send(db, f64::MAX));
+            (0..3000).for_each(|_| drop(edge.step()));
+            (0..40).for_each(|_| edge.send(LIGHT, 10.0));
+            let ended = (0..15_000).flat_map(|_| edge.step()).count();
+            assert_eq!(ended, 40, "beside {long}");
+        }
+    }
+
+    #[test]
+    fn an_open_transaction_goes_ahead_of_a_crowd_however_long_its_last_statement_took() {
+        let mut edge = Edge::new();
+        edge.send(LIGHT, 150.0);
+        (0..100).for_each(|db| edge.send(db, 400.0));
+        for _ in 0..4 {
+            while !edge.step().contains(&LIGHT) {}
+            edge.line.add(DbId(LIGHT), (LIGHT, 150.0), true, Duration::from_millis(edge.now));
+        }
+        assert!(edge.waits.iter().all(|it| it.0 != LIGHT || it.1 <= 100), "{:?}", edge.waits);
     }
 
     #[test]

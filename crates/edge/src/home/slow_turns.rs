@@ -109,11 +109,11 @@ impl Home<'_> {
         work: impl FnOnce(&dyn Disk) -> T + Send + 'static,
         then: impl FnOnce(&mut Home<'_>, T) + Send + 'static,
     ) {
-        let key = self.term_key();
-        self.env.slow_turns.line.note_start(call, db, self.env.now.steady);
+        let (key, began) = (self.term_key(), self.env.now.steady);
+        self.env.slow_turns.line.note_start(call, db, began);
         self.env.slow_requests.add(1);
         self.env.spawn(kind, work, move |core, result| {
-            core.env.slow_turns.line.note_end(call);
+            core.env.slow_turns.line.note_end(call, db, began, core.env.now.steady);
             core.env.slow_requests.subtract(1);
             if let Some(mut home) = core.home_in(key, Some(call)) {
                 then(&mut home, result);
