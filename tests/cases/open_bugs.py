@@ -5,7 +5,6 @@ OPEN_BUGS = {
     "cluster/wrong_minority_region_that_starts_with_slow_clocks_is_not_corrected": "s before it was sent",
     "homes/promise_clean_stop_rolls_back_a_chained_transaction": "got CONFLICT",
     "overload/stop_transaction_behind_a_websockets_bulk_load_is_rolled_back": "tx FAILED",
-    "overload/stop_transaction_that_drew_a_random_rowid_always_conflicts": "CONFLICT",
     "recovery/stop_wrong_clock_of_the_embedded_store_stops_the_lake": "the lake answers",
     "recovery/stop_update_on_an_old_store_does_not_resume_with_the_newest": "is ahead of it",
     "replicas/promise_leader_that_returns_after_being_declared_dead_fills_parted": "parted/ has",
