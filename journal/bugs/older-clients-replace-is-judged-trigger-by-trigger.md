@@ -17,3 +17,14 @@
 - **Still open:** `BEFORE` triggers can't be told of a replacement, so a table that one of them keeps up sees an insert. A second replaced row fires no delete's trigger, as in SQLite.
   With another key, an insert's trigger that writes both a newer column and a newer table sets that column again.
 - **Tests:** `versions/saves.rs`, which compares a save with an `UPDATE` under many triggers, and the cases in `schemas` that have `replace` or `or_ignore` in their names.
+
+## What this fix broke
+
+A tester, which was a model, found six shapes that the new default got wrong. The rules for single steps are in `lens/saves/steps.rs`.
+
+- A trigger that a save left out lost its `RAISE` too. Its `SELECT`s now run, unless they look at what it writes.
+- Only `INSERT OR REPLACE` counted as refreshing a copy. An upsert that doesn't read the stored row now counts too, as does a `DELETE` by the row's key before an `INSERT`.
+- Another key left a column that is made from the key alone, and wrote no tombstone. Both triggers now fire, unless other triggers share their work.
+- The parts of a split trigger ran out of order. The `REPLACE` is now refused where an unseen step reads what a seen one wrote. That is judged by names, so a read through a view is missed.
+- In a table without rowids, a second replaced row fired no delete's trigger under `recursive_triggers`. Rows are now told apart by their keys.
+- **Still open:** A trigger that writes unseen data inherits `IGNORE` for none of its steps, even the client's own. SQLite's hook isn't told which step it is for.

@@ -380,8 +380,17 @@ extern "C" fn fire_unseen(
     let v = parse.vdbe();
     if is_delete {
         // The marks are for the row that the new one takes after. Any other is simply deleted.
-        if !table.flags().has(TF_WithoutRowid) {
-            let fire = || parse.code_trigger(trigger, table, rows, on_error, next_row);
+        let fire = || parse.code_trigger(trigger, table, rows, on_error, next_row);
+        if table.flags().has(TF_WithoutRowid) {
+            // The lens has each marked trigger read the key, so SQLite has loaded that.
+            let both = Replacement { new: NewRow { rowid: rows, ..it.old }, ..it };
+            let (is_other, done) = (parse.new_label(), parse.new_label());
+            primary_key(table).for_each(|column| both.jump_if_changed(column, is_other));
+            v.goto(done);
+            v.place_label(is_other);
+            fire();
+            v.place_label(done);
+        } else {
             v.jump_over(OP_Eq, [rows, 0, it.old.rowid], fire);
         }
         return true;

@@ -3,8 +3,8 @@
 Promise: an insert's trigger still fires if 'it only refreshes a search index or a copy that no update's trigger keeps
 up' (docs/schema-changes.md).
 
-Cause: `refreshes` in judge_one (crates/schema/src/lens/saves.rs) accepts only INSERT OR REPLACE. Other spellings are
-marked SkipsSaves, so the copy keeps the old value.
+Cause: only INSERT OR REPLACE counted as a refresh (crates/schema/src/lens/saves/steps.rs), so a save left the other
+triggers out.
 
 `--control` spells both triggers with INSERT OR REPLACE.
 """

@@ -3,8 +3,8 @@
 Promise: older clients obey the newest triggers and constraints, and SQL behaves as in SQLite (V4, T5). Both versions
 refuse this write in SQLite.
 
-Cause: judge_one in crates/schema/src/lens/saves.rs doesn't count a step with no target as seen, so the trigger is
-marked SkipsSaves (or Skips), and give_mark makes no part for its tests.
+Cause: a trigger that a save left out lost its SELECTs too. They now run as a part of it
+(crates/schema/src/lens/saves/steps.rs).
 
 `--control` leaves the new step out of the trigger.
 """

@@ -2,9 +2,7 @@
 
 Promise: 'If it gives the row another key, triggers take that for a delete and an insert' (docs/schema-changes.md).
 
-Cause: Judged::mark gives Skips to every insert trigger on the own table, and removals() gives Skips to a delete
-trigger whose target no insert fills. Skips holds for any replacement, even with recursive_triggers on. So job 2 keeps
-the reference 'J-1', and no tombstone is written for job 1.
+Cause: crates/schema/src/lens/saves.rs had every replacement leave out both triggers, and not only a save.
 
 `--control` deletes and inserts.
 """

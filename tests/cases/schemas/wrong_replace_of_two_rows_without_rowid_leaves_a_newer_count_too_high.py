@@ -2,8 +2,7 @@
 
 Promise: older clients obey the newest triggers, as in SQLite (V4, T5).
 
-Cause: fire_unseen in crates/sqlite/src/replacing.rs fires a marked delete trigger for further rows only if the table
-has a rowid.
+Cause: fire_unseen in crates/sqlite/src/replacing.rs told further rows from the first only by their rowids.
 
 `--control` gives the table a rowid.
 """

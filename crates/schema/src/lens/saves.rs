@@ -5,17 +5,18 @@
 //! still written as for an insert, as in SQLite. A trigger that writes both is split into parts.
 
 mod removals;
+mod steps;
 
 use crate::effects::Write;
 use crate::keys::{ForeignKey, OnDelete};
 use crate::names::{HIDDEN, Names};
-use crate::sql::insert::Insert;
 use crate::sql::trigger::TriggerText;
 use crate::sql::{Edits, Tokens, commas, literal, quote};
 use crate::storage::{Storage, StoredTable, TreeKey};
 use crate::text::Entry;
 use removals::{Removals, triggers_on};
 use std::collections::BTreeSet;
+use steps::starting_with;
 use tidewater_model::ColumnId;
 use tidewater_model::planted::planted;
 use tidewater_model::schema::Schema;
@@ -116,6 +117,8 @@ struct Judged {
     derives: bool,
     /// Whether it only puts the row's values in the place of what a search index or a copy had of it.
     refreshes: bool,
+    /// Whether it makes the hidden columns that it sets from the row's key alone.
+    follows_key: bool,
 }
 
 impl Judged {
@@ -124,11 +127,16 @@ impl Judged {
         let takes_over = |it: &Self| {
             it.fired_by == Write::Update && it.may_save && !it.targets.is_disjoint(&self.targets)
         };
+        let shares =
+            |it: &Self| it.fired_by != Write::Insert && !it.targets.is_disjoint(&self.targets);
         match self.fired_by {
             Write::Delete => None,
             Write::Update if self.derives => Some(OnReplace::Derives),
             Write::Update => self.may_save.then_some(OnReplace::TakesSaves),
-            Write::Insert if self.may_save && self.is_own => Some(OnReplace::Skips),
+            Write::Insert if self.may_save && self.is_own => {
+                let is_for_each_key = self.follows_key && !all.iter().any(shares);
+                Some(if is_for_each_key { OnReplace::SkipsSaves } else { OnReplace::Skips })
+            }
             // An app that only ever saves by `REPLACE` needs no trigger for updates.
             Write::Insert if self.may_save && (!self.refreshes || all.iter().any(takes_over)) => {
                 Some(OnReplace::SkipsSaves)
@@ -173,9 +181,8 @@ impl Table<'_> {
             filled.extend((*write == Write::Insert).then(|| table.to_ascii_lowercase()));
             if self.is_unseen(table, None) {
                 targets.insert((table.to_ascii_lowercase(), None));
-                let policy = Insert::at(tokens, step.span.start).and_then(|it| it.on_conflict);
                 only_replaces &=
-                    self.named(table).is_none() || policy.as_deref() == Some("REPLACE");
+                    self.named(table).is_none_or(|it| self.overwrites(trigger, step, &it));
                 continue;
             }
             is_seen |= *write != Write::Update;
@@ -208,6 +215,7 @@ impl Table<'_> {
             is_own,
             derives: is_own || computes,
             refreshes: only_replaces && of_row().any(|at| self.is_value(tokens, at)),
+            follows_key: self.computes_from_key(trigger),
             is_seen,
             targets,
             filled,
@@ -233,11 +241,25 @@ impl Table<'_> {
         let updates_own_table = judged.targets.iter().any(|it| self.is_named(&it.0));
         if judged.fired_by == Write::Update && (judged.is_seen || updates_own_table) {
             let mut part = part(trigger, true)?;
+            if self.reads_seen_step(&trigger.sql) {
+                part.sql = starting_with(&part.sql, &self.refusal_to_split());
+            }
             add_mark(&mut part, mark.mark());
             return Some(part);
         }
         add_mark(trigger, mark.mark());
-        judged.is_seen.then(|| part(trigger, false))?
+        if let Some(step) = self.reading_key().filter(|_| judged.fired_by == Write::Delete) {
+            trigger.sql = starting_with(&trigger.sql, &step);
+        }
+        if judged.is_seen {
+            return part(trigger, false);
+        }
+        // A trigger that is left out still checks the row.
+        let is_left_out = matches!(mark, OnReplace::Skips | OnReplace::SkipsSaves);
+        (judged.fired_by == Write::Insert && is_left_out).then_some(())?;
+        let mut tests = Entry { sql: Self::only_tests(&trigger.sql, judged)?, ..trigger.clone() };
+        add_mark(&mut tests, PART);
+        Some(tests)
     }
 
     /// The triggers that keep a row's children by these keys, which the client lacks.

@@ -439,3 +439,36 @@ fn a_write_that_ignores_conflicts_reaches_the_copy_or_fails() {
     }
     assert_eq!(fleet.sql(2, "SELECT quotes.price, offers.price FROM quotes, offers"), "5|5");
 }
+
+#[test]
+fn a_save_overwrites_a_copy_but_neither_counts_nor_logs_again() {
+    let insert = "INSERT INTO more VALUES (new.id, new.price)";
+    for (body, kept) in [
+        (format!("{insert} ON CONFLICT DO UPDATE SET n = excluded.n"), "7"),
+        (format!("{insert} ON CONFLICT DO UPDATE SET n = n + excluded.n"), "5"),
+        (format!("DELETE FROM more WHERE id = new.id; {insert}"), "7"),
+        (format!("DELETE FROM more WHERE n < new.price - 9; {insert}"), "5"),
+        (format!("SELECT RAISE(ABORT, 'twice') FROM more WHERE id = new.id; {insert}"), "5"),
+    ] {
+        let release = format!(
+            "CREATE TABLE more(id INTEGER PRIMARY KEY, n); CREATE TRIGGER a AFTER INSERT ON quotes BEGIN {body}; END"
+        );
+        let mut fleet = published(&[QUOTES, &release]).unwrap();
+        fleet.sql(1, "REPLACE INTO quotes(id, price) VALUES (1, 5), (1, 7)");
+        assert_eq!(fleet.sql(2, "SELECT n FROM more"), kept, "{body}");
+    }
+}
+
+#[test]
+fn a_newer_count_follows_each_replaced_row_of_a_table_without_rowid() {
+    let first = "CREATE TABLE jobs(code UNIQUE, a, b, PRIMARY KEY (a, b)) WITHOUT ROWID";
+    let release = "CREATE TABLE stats(n); INSERT INTO stats VALUES (0);
+        CREATE TRIGGER i AFTER INSERT ON jobs BEGIN UPDATE stats SET n = n + 1; END;
+        CREATE TRIGGER d AFTER DELETE ON jobs BEGIN UPDATE stats SET n = n - 1; END;";
+    let mut fleet = published(&[first, release]).unwrap();
+    fleet.connection.pragma_update(None, "recursive_triggers", "ON").unwrap();
+    for row in ["(1, 1, 1), (2, 1, 2)", "(1, 1, 1)", "(3, 1, 1)", "(3, 1, 3)", "(2, 1, 3)"] {
+        fleet.sql(1, &format!("REPLACE INTO jobs VALUES {row}"));
+        assert_eq!(fleet.sql(2, "SELECT n - (SELECT count(*) FROM jobs) FROM stats"), "0", "{row}");
+    }
+}

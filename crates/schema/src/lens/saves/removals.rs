@@ -54,8 +54,21 @@ impl Table<'_> {
             };
             // A trigger that passes the delete back would take a saved row.
             let is_watched = |it: &Target| triggers_on(entries, &it.0).next().is_some();
+            let only_adds = |step: &Step| match &step.target {
+                Some((write, name)) => {
+                    *write == Write::Insert
+                        && step.assignments.is_empty()
+                        && self.named(name).is_some()
+                }
+                None => false,
+            };
+            // It notes that a key is gone, and takes nothing away.
+            let leaves_tombstone = trigger.steps.iter().all(only_adds)
+                && self.goes_by_key(&trigger.tokens)
+                && !it.targets.iter().any(|it| is_filled(it) || is_watched(it));
             match () {
                 () if !it.is_unseen() => is_whole = false,
+                () if leaves_tombstone => marks.push((it.at, OnReplace::ClearsMoved)),
                 // The update's triggers alone keep the table's own columns up.
                 () if !is_remade || it.is_own => marks.push((it.at, OnReplace::Skips)),
                 () if sharing.iter().any(heeds_saves) || it.targets.iter().any(is_watched) => {

@@ -1,11 +1,11 @@
 //! The cases in `tests/cases/schemas`.
 
 cases! {
-    wrong_older_clients_replace_skips_the_check_in_its_own_insert_trigger fails with "version 1 got None",
-    loss_older_clients_replace_never_reaches_a_copy_that_an_insert_trigger_refreshes fails with "'new', 'old', 'old'",
-    wrong_older_clients_replace_under_another_key_is_no_delete_and_insert_for_triggers fails with "and the tombstones are []",
-    wrong_older_clients_replace_runs_a_triggers_steps_out_of_order fails with "[[500, 'basic']]",
-    wrong_replace_of_two_rows_without_rowid_leaves_a_newer_count_too_high fails with "[[2, 1]]",
+    wrong_older_clients_replace_skips_the_check_in_its_own_insert_trigger,
+    loss_older_clients_replace_never_reaches_a_copy_that_an_insert_trigger_refreshes,
+    wrong_older_clients_replace_under_another_key_is_no_delete_and_insert_for_triggers,
+    wrong_older_clients_replace_runs_a_triggers_steps_out_of_order,
+    wrong_replace_of_two_rows_without_rowid_leaves_a_newer_count_too_high,
     stop_older_clients_insert_or_ignore_fails_on_a_table_that_it_has_always_had fails with "UNIQUE constraint failed",
     leak_mark_of_an_order_shows_deleted_rows,
     leak_migration_randomblob_follows_from_database_id,
