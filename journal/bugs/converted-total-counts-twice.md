@@ -10,3 +10,9 @@
   total's copy: one that copies whole rows would make any newer trigger on that table look like the successor.
 - **Cost:** None for writes. A conversion with triggers in one direction only, which needs `--abandon-writes`, still fires both triggers, since its older clients' total would otherwise stand still.
 - **Tests:** `versions/contractions.rs`, and the cases `wrong_running_total_that_is_converted_*` and `wrong_newer_client_fires_a_dropped_trigger_*`.
+
+## What the fix broke
+
+A tester, which was a model, found that any newer trigger which set the copy passed for the total's successor, even one that only filled NULLs. The total then stood still.
+A trigger that sets the copy only to a constant, or to a function of itself, now replaces only a trigger that did likewise. A newer trigger with other arithmetic still counts as the successor.
+The test is `loss_contraction_stops_an_older_clients_running_total_*`.

@@ -11,3 +11,12 @@
   A trigger in one direction may rightly differ from its backfill, as a new rate does, so it is judged only when the original goes.
 - **Cost:** A conversion's samples are migrated twice. The first status of an app tries its earlier releases that have live clients, and each node remembers the verdicts.
 - **Tests:** `versions/formulas.rs`.
+
+## What the fix broke
+
+A tester, which was a model, found sound conversions that were refused.
+
+- The trial compared an update with an insert whose value the app's own trigger had tidied. Now both must leave the same original (`stop_publishing_refuses_a_plain_copy_*`).
+- It demanded a round trip of samples that the column's `CHECK` forbids. If the checks had to be turned off and one names the column, only the forward direction is now compared (`stop_publishing_refuses_sound_conversions_*`).
+- The tester also reported these, which are not mended and have no case: inverses that are only close, such as miles by 1.609344 and 0.621371; `date()` with `unixepoch()`;
+  and a contraction of a table with a `NOT NULL` generated column over JSON. They need `--abandon-writes`.

@@ -13,3 +13,12 @@
 - **Limits:** The header has one version and no columns, so a client's write to one addition makes the withdrawal ask for that release's backfilled ones too.
   In a copy the fact is unknown, so any value counts when the homes are asked, and none fails the upgrade. Until an update is finalized, a withdrawal only asks.
 - **Tests:** `loss_withdrawal_drops_writes_to_a_new_column_unasked`, `loss_withdrawal_drops_the_writes_of_a_region_that_it_could_not_ask`, and `additions.rs` among the engine's tests.
+
+## What the fix missed
+
+A tester, which was a model, found these.
+
+- Any mention in a trigger made a virtual table count as computed, so its rows were dropped unasked. Now it takes an insert by a table's trigger (`loss_withdrawal_drops_clients_rows_in_a_virtual_table_*`).
+- A write by a database's own trigger counted as computed. Now it is a client's, if any own trigger names the table (`loss_withdrawal_drops_what_clients_wrote_through_a_trigger`).
+- Writes behind a search index of other tables made the withdrawal ask for the release's backfills. They no longer count (`promise_withdrawal_is_refused_for_a_backfill_beside_a_search_index`).
+- Still open: a computed default, such as `CURRENT_TIMESTAMP`, counts as a client's value. The changed row doesn't show which it was, and asking loses nothing (`promise_withdrawal_is_refused_for_a_default_*`).

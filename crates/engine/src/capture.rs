@@ -129,7 +129,7 @@ impl Capture {
         if let Some((lens, watched)) = lens.zip(self.watches_from) {
             let found = &mut self.now.written_release;
             let first = found.map_or(watched, Version::next);
-            *found = additions::written_by(change, table, lens, first).or(*found);
+            *found = additions::written_by(change, table, lens, &self.now.shape, first).or(*found);
         }
         if change.is_blob_write() {
             self.now.overwritten.push((table.id, change.old_rowid));

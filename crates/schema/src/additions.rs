@@ -1,12 +1,14 @@
 //! The tables and columns that a release has added, and that its withdrawal takes away with their values.
 
+use crate::effects::{Write, table_of};
 use crate::names::Names;
 use crate::plan::Plan;
-use crate::sql::{mentions, quote};
+use crate::sql::quote;
+use crate::sql::trigger::TriggerText;
 use crate::virtual_table::VirtualTable;
 use crate::{App, to_sqlite};
 use rusqlite::Connection;
-use tidewater_model::schema::{Column, ObjectKind, Schema};
+use tidewater_model::schema::{Column, Schema, Table};
 use tidewater_model::{Result, TableId, Version};
 
 #[derive(Clone, Debug)]
@@ -69,8 +71,23 @@ impl App {
 }
 
 fn is_index_of_others(table: &VirtualTable, schema: &Schema) -> bool {
-    let mut triggers = schema.objects.iter().filter(|it| it.kind == ObjectKind::Trigger);
-    table.content_table().is_some() || triggers.any(|it| mentions(&it.sql, table.name))
+    // A trigger on a view carries out a client's own write.
+    let triggers = schema.objects.iter().filter(|it| table_of(schema, it).is_some());
+    let mut writes =
+        triggers.flat_map(|it| TriggerText::read(&it.sql).steps).filter_map(|it| it.target);
+    table.content_table().is_some()
+        || writes
+            .any(|(write, name)| write == Write::Insert && name.eq_ignore_ascii_case(table.name))
+}
+
+/// The tables behind the indexes that [`App::additions`] leaves out.
+pub fn behind_indexes_of_others(schema: &Schema) -> Vec<TableId> {
+    let is_behind_one = |it: &&Table| {
+        it.shadow
+            && VirtualTable::claiming(schema, &it.name)
+                .is_some_and(|it| is_index_of_others(&it, schema))
+    };
+    schema.tables.iter().filter(is_behind_one).map(|it| it.id).collect()
 }
 
 impl Addition {

@@ -8,13 +8,17 @@ use crate::connection::open_handle;
 use crate::header::Header;
 use crate::host::Host;
 use crate::meter::Stop;
+use crate::shape::Shape;
 use crate::sqlite::RowChange;
 use crate::{App, Context, Engine};
 use rusqlite::Connection;
+use std::cell::LazyCell;
 use std::time::Duration;
 use tidewater_model::changes::Op;
+use tidewater_model::schema::ObjectKind;
 use tidewater_model::updates::{ClusterVersion, Since};
 use tidewater_model::{Result, Version};
+use tidewater_schema::sql::mentions;
 use tidewater_schema::{Addition, Captured, Failure, Lens, published_under};
 
 pub const ABANDON: &str = "abandon_writes";
@@ -50,14 +54,20 @@ pub fn written_by(
     change: &RowChange<'_>,
     table: &Captured,
     lens: &Lens,
+    shape: &Shape,
     first: Version,
 ) -> Option<Version> {
     let [made_in, extended_in] = table.added_in;
     if extended_in < first || change.op == Op::Delete {
         return None;
     }
-    // A trigger computes a column from others, unless it carries out a client's write to a view.
-    let is_computed = change.depth() > 0 && !lens.has_writable_views();
+    // A trigger computes a column from others, unless it carries out a client's write to a view, or a client made it.
+    let is_computed = LazyCell::new(|| {
+        let mut own = shape.own.followed.schema.objects.iter();
+        change.depth() > 0
+            && !lens.has_writable_views()
+            && !own.any(|it| it.kind == ObjectKind::Trigger && mentions(&it.sql, &table.name))
+    });
     let columns = table.columns.iter().enumerate().filter(|(at, column)| {
         let value = |it| crate::capture::as_read(table, *at, it);
         let before = || match change.op {
@@ -66,8 +76,8 @@ pub fn written_by(
         };
         column.added_in >= first
             && column.generated.is_none()
-            && (!is_computed || column.added_in == made_in)
             && (change.is_blob_write() || value(change.new_value(*at)) != before())
+            && (column.added_in == made_in || !*is_computed)
     });
     columns.map(|(_, column)| column.added_in).max()
 }

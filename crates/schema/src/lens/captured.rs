@@ -18,6 +18,7 @@ pub struct Captured {
     pub without_rowid: bool,
     pub shadow: bool,
     /// The versions that added the oldest and the newest of the columns that the lens's version has.
+    /// Both are zero behind an index of other tables, which no withdrawal asks about.
     pub added_in: [Version; 2],
 }
 

@@ -248,12 +248,29 @@ impl LastTrigger {
             };
             let (rivals, tables): (Vec<&Object>, Vec<_>) =
                 after.objects.iter().filter_map(rival).unzip();
-            let overlaps = |(new, on)| self.overlaps([&work, new], on);
-            if accesses(after, &rivals)?.iter().zip(tables).any(overlaps) {
-                return Ok(true);
+            for ((mut new, rival), on) in
+                accesses(after, &rivals)?.into_iter().zip(rivals).zip(tables)
+            {
+                // To tidy a copy is not to compute it.
+                for place in tidied(&rival.sql, after) {
+                    let is_copy =
+                        work.updates.contains(&place) && !self.access.updates.contains(&place);
+                    if is_copy && !self.tidies(&span[0].schema) {
+                        new.updates.remove(&place);
+                    }
+                }
+                if self.overlaps([&work, &new], on) {
+                    return Ok(true);
+                }
             }
         }
         Ok(false)
+    }
+
+    /// Whether there is a dropped column that it only [tidies](tidied). `last` is its own schema.
+    fn tidies(&self, last: &Schema) -> bool {
+        let sql = Names::of(last).render(&self.stored.template);
+        tidied(&sql, last).iter().any(|it| self.dropped.contains(it))
     }
 
     /// Whether its `work` writes what a `new` trigger on this table does. To set a column of that table's row twice
@@ -295,6 +312,28 @@ impl LastTrigger {
             _ => true,
         })
     }
+}
+
+/// The columns that a trigger sets only to constants or to functions of themselves, as in `coalesce(cents, 0)`.
+fn tidied(sql: &str, schema: &Schema) -> Vec<Place> {
+    let TriggerText { tokens, steps, .. } = TriggerText::read(sql);
+    let (mut tidied, mut computed) = (Vec::new(), Vec::new());
+    for step in steps {
+        let Some(table) = step.target.and_then(|it| schema.table_named(&it.1)) else { continue };
+        for (columns, span) in step.assignments {
+            let is_plain = |at| {
+                tokens.is_literal(at)
+                    || tokens.is_any(at, &["(", ")", ",", "NULL"])
+                    || tokens.is(at + 1, "(") && !tokens.is_any(at, &["+", "-", "*", "/", "||"])
+                    || columns.iter().any(|it| tokens.names(at, it))
+            };
+            let mut value = tokens.after(span.start) + 1..span.end;
+            let list = if value.all(is_plain) { &mut tidied } else { &mut computed };
+            list.extend(columns.iter().filter_map(|it| Some((table.id, named(table, it)?.id))));
+        }
+    }
+    tidied.retain(|it| !computed.contains(it));
+    tidied
 }
 
 /// Adds to `carried` the writes to copies that some `writes` lead to, by way of the converting triggers among `all`.

@@ -153,6 +153,11 @@ impl Lens {
         let names = Names::of(client);
         let stored = storage.tables.iter().map(|t| Captured::stored(t, &names, client.table(t.id)));
         let shadows = newest.tables.iter().filter(|table| table.shadow).map(Captured::from);
+        let computed = crate::additions::behind_indexes_of_others(newest);
+        let shadows = shadows.map(|it| match computed.contains(&it.id) {
+            true => Captured { added_in: Default::default(), ..it },
+            false => it,
+        });
         let is_unreplaceable = |it: &Search| it.is_contentless() && !it.hidden().is_empty();
         let unreplaceable = Search::all(newest, client).into_iter().filter(is_unreplaceable);
         let mut lens = Self {

@@ -270,3 +270,15 @@ fn a_copy_may_not_keep_the_rows_that_a_cascade_takes_from_its_original() {
         );
     }
 }
+
+#[test]
+fn a_trigger_that_only_tidies_the_copy_does_not_replace_a_running_total() {
+    let first = [QUOTES, LINES, &adding_up("quotes", "price = price + new.amount")].concat();
+    let [expand, contract] = column_conversion("quotes", ["price", "cents"], 0);
+    for tidying in ["cents = coalesce(cents, 0)", "cents = min(cents, 90000)"] {
+        let contract = adding_up("quotes", tidying) + &contract;
+        let mut fleet = published(&[&first, &expand, &contract]).unwrap();
+        fleet.sql(1, "INSERT INTO lines(quote, amount) VALUES (1, 10)");
+        assert_eq!(fleet.sql(2, "SELECT price, cents FROM quotes"), "10|1000", "{tidying}");
+    }
+}

@@ -4,8 +4,12 @@
 
 use super::{Database, Migrated, Trial, Values};
 use crate::departures::{Place, column_at, has};
+use crate::names::Names;
+use crate::plan::Plan;
 use crate::publish::trial_rows::Row;
-use crate::sql::{commas, quote};
+use crate::sql::definition::ClauseKind;
+use crate::sql::{commas, mentions, quote};
+use crate::storage::StoredTable;
 use tidewater_model::schema::AppVersion;
 
 /// A write after which an original and its copy disagree.
@@ -37,15 +41,36 @@ impl<'a> Trial<'a> {
             let other = all.iter().find(|other| other.copy != it.copy)?;
             // A write that no trigger passes on is another fault.
             let inserted = empty.after(&other.row.insert(self.table), self.heirs);
-            let writes = [
-                (empty, it.row.insert(self.table), inserted.as_ref()),
-                (&other.database, self.update_to(it.row), Some(&other.copy)),
-            ];
-            writes.into_iter().find_map(|(database, sql, missed)| {
+            let tried = |database: &Database, sql: String, missed: Option<&Values>| {
                 let has = database.after(&sql, self.heirs).filter(|it| Some(it) != missed)?;
                 self.compared([&has, &it.copy], sql, false)
+            };
+            tried(empty, it.row.insert(self.table), inserted.as_ref()).or_else(|| {
+                let found = tried(&other.database, self.update_to(it.row), Some(&other.copy))?;
+                (self.original_after(other.row, &found.sql)? == it.database.read(&[self.from()])?)
+                    .then_some(found)
             })
         })
+    }
+
+    /// What an update of a row leaves in the original at the client's version. The app's own triggers may tidy
+    /// a value on insert and not on update, or the reverse, and the two copies then rightly differ.
+    fn original_after(&self, row: &Row, update: &str) -> Option<Values> {
+        let database = self.start()?;
+        database.run(&row.insert(self.table))?;
+        database.after(update, &[self.from()])
+    }
+
+    /// Whether the original has a format that the samples may lack, so that they need not survive a round trip.
+    fn may_lack_format(&self) -> bool {
+        let names = Names::of(&self.client.schema);
+        let is_checked = |table: &StoredTable| {
+            let mut checks = table.clauses().filter(|it| it.1.kind == ClauseKind::Check);
+            checks.any(|it| mentions(&names.render(&it.1.template), &self.column.name))
+        };
+        self.ignores_checks
+            && Plan::storage_of(self.client)
+                .is_ok_and(|it| it.table(self.table.id).is_some_and(is_checked))
     }
 
     /// The newest client writes a copy that the migration has made. The original must then migrate to that.
@@ -53,8 +78,10 @@ impl<'a> Trial<'a> {
         let heirs = self.heirs.iter().map(|it| column_at(&at.schema, *it));
         let heirs = heirs.collect::<Option<Vec<_>>>()?;
         let table = heirs[0].0;
-        (heirs.iter().all(|it| it.0.id == table.id) && has(&at.schema, self.heirs[0]))
-            .then_some(())?;
+        (heirs.iter().all(|it| it.0.id == table.id)
+            && has(&at.schema, self.heirs[0])
+            && !self.may_lack_format())
+        .then_some(())?;
         all.iter_mut().try_for_each(|it| it.database.speak(at))?;
         let columns =
             self.table.columns.iter().filter(|it| {

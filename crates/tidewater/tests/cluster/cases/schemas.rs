@@ -188,4 +188,7 @@ cases! {
     promise_locked_apps_retype_hides_the_forbidden_values_that_it_computes,
     wrong_older_clients_replace_corrupts_a_newer_search_index_that_goes_by_rowid,
     loss_import_leaves_a_converted_column_empty_and_older_clients_save_that,
+    loss_contraction_stops_an_older_clients_running_total_if_a_new_trigger_touches_the_copy,
+    stop_publishing_refuses_sound_conversions_over_samples_that_cannot_occur,
+    stop_publishing_refuses_a_plain_copy_of_a_column_that_an_insert_trigger_tidies,
 }
