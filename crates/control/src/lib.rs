@@ -74,9 +74,11 @@ pub use several::{GROUPS_AT_ONCE, several_at_once};
 
 /// The decisions on where groups and databases go. They do no I/O, so the simulation runs them too.
 pub mod placing {
+    pub use crate::balance::{Balancer, Shift, choose};
     pub use crate::distances::Distances;
     pub use crate::layout::{GroupEntry, GroupState, Layout, Node, NodeState};
     pub use crate::placement::{Change, Placement};
+    pub use crate::survey::{LeaderReport, Survey};
 }
 
 use std::sync::{Arc, OnceLock};

@@ -9,6 +9,7 @@
 //! A broken promise is a panic whose message starts with the promise's name.
 
 mod app;
+mod balancing;
 mod check;
 mod choices;
 mod clients;
@@ -58,6 +59,8 @@ pub const FIRST_RESIDENCY_SEED: u64 = 2_000_000_000;
 pub const FIRST_FLOOD_SEED: u64 = 3_000_000_000;
 /// And those from this one on, the story of read errors that pass.
 pub const FIRST_FAILING_READS_SEED: u64 = 4_000_000_000;
+/// And those from this one on, the story of uneven edges.
+pub const FIRST_BALANCING_SEED: u64 = 5_000_000_000;
 /// And those from this one on, the story of uneven lake nodes.
 pub const FIRST_UNEVEN_SEED: u64 = 6_000_000_000;
 
@@ -94,6 +97,7 @@ fn play(seed: u64) -> (Duration, u64) {
     sim.spawn(async move |sim| {
         match seed {
             FIRST_UNEVEN_SEED.. => uneven::run(&sim).await,
+            FIRST_BALANCING_SEED.. => balancing::run(&mut sim.world().rng),
             FIRST_FAILING_READS_SEED.. => failing_reads::run(&sim).await,
             FIRST_FLOOD_SEED.. => floods::run(&sim).await,
             FIRST_RESIDENCY_SEED.. => residency::run(&sim).await,

@@ -1,8 +1,8 @@
 //! A quick set of seeds, and for each promise the planted bugs that the simulation catches.
 
 use tidewater_sim::{
-    Coverage, FIRST_FAILING_READS_SEED, FIRST_FLOOD_SEED, FIRST_RESIDENCY_SEED, FIRST_ROLLOUT_SEED,
-    FIRST_UNEVEN_SEED, replay_command, run,
+    Coverage, FIRST_BALANCING_SEED, FIRST_FAILING_READS_SEED, FIRST_FLOOD_SEED,
+    FIRST_RESIDENCY_SEED, FIRST_ROLLOUT_SEED, FIRST_UNEVEN_SEED, replay_command, run,
 };
 
 const QUICK_SEEDS: u64 = 200;
@@ -51,6 +51,15 @@ fn the_promises_hold_under_an_overload() {
     let reached = run_all(FIRST_FLOOD_SEED..FIRST_FLOOD_SEED + 20);
     for path in ["overload: a keyed write was shed", "request: interactive transaction committed"] {
         assert!(reached.contains_key(path), "no seed reached \"{path}\"");
+    }
+}
+
+#[test]
+fn load_goes_where_there_is_room_and_stays_there() {
+    let reached = run_all(FIRST_BALANCING_SEED..FIRST_BALANCING_SEED + 60);
+    let events = ["OneIsStarved", "OneIsCapped", "AThirdAreSlow", "AllAreFull", "Burst"];
+    for path in events.into_iter().chain(["a database moved", "a swamped follower was replaced"]) {
+        assert!(reached.contains_key(&*format!("balance: {path}")), "no seed reached \"{path}\"");
     }
 }
 

@@ -40,11 +40,16 @@ impl<'a> Rooms<'a> {
         self.loads.get(&node).filter(|it| do_they_differ || it.is_strained || it.has_been_strained)
     }
 
-    /// Whether a group may be given databases for evenness. Its followers get work from them too.
+    /// Whether a group may be given databases for evenness.
     pub fn may_take(&self, route: &GroupRoute) -> bool {
-        let is_strained = |id| self.loads.get(id).is_some_and(|it| it.is_strained);
         self.limit_of(self.leader(route)).is_none_or(|it| it.free_cores(EVEN_FILL) > 0.0)
-            && !route.members.iter().any(is_strained)
+            && self.weak_members(route).next().is_none()
+    }
+
+    /// Those that would soon be strained by more work, even as followers.
+    fn weak_members<'r>(&'r self, route: &'r GroupRoute) -> impl Iterator<Item = &'r NodeId> {
+        let is_weak = |it: &Load| it.is_strained || it.has_been_strained && it.free_cores(EVEN_FILL) <= 0.0;
+        route.members.iter().filter(move |id| self.loads.get(id).is_some_and(is_weak))
     }
 
     /// Shares each edge's room among the shifts that go to it.
@@ -60,6 +65,7 @@ impl<'a> Rooms<'a> {
     }
 
     /// Spreads a part of each strained edge's load over the edges that have room, in proportion to that.
+    /// Those are dealt to the strained edges, as a part of one's room may be too small for any database.
     pub fn relief(&self, layout: &Layout, region: &str) -> Vec<Shift> {
         let open = layout.groups_in(region).filter(|group| {
             group.settled
@@ -70,20 +76,21 @@ impl<'a> Rooms<'a> {
         let led = Vec::from_iter(led);
         let strained = Vec::from_iter(self.loads.iter().filter(|(_, it)| it.is_strained));
         let rate = |led: &LeaderReport| led.status.requests_per_second;
-        // Of each edge's groups, the one with the fewest strained followers, and then the least load.
-        let burden =
-            |route: &GroupRoute| strained.iter().filter(|it| route.members.contains(it.0)).count();
-        let target_at = |node: NodeId| {
-            let its = led.iter().filter(|(_, led)| led.leader == node);
-            its.min_by_key(|(route, led)| (burden(route), rate(led) as u64)).map(|it| it.0)
-        };
+        // Of each edge's groups, the one with the fewest weak followers, and then the least load.
+        let targets = self.loads.iter().filter_map(|(node, load)| {
+            let its = led.iter().filter(|(_, led)| led.leader == *node);
+            let best = its.min_by_key(|(route, led)| (self.weak_members(route).count(), rate(led) as u64));
+            Some((best?.0, load)).filter(|_| !load.is_strained && load.free_cores(RELIEF_FILL) > 0.0)
+        });
+        let mut targets = Vec::from_iter(targets);
+        targets.sort_by(|a, b| b.1.free_cores(RELIEF_FILL).total_cmp(&a.1.free_cores(RELIEF_FILL)));
         let mut shifts = Vec::new();
-        for &(&giver, load) in &strained {
-            let rooms = self.loads.iter().filter_map(|(node, its)| {
-                let room = its.room_for(load, RELIEF_FILL) / strained.len() as f32;
-                Some((target_at(*node)?, room)).filter(|_| room > 0.0)
-            });
-            let rooms = Vec::from_iter(rooms);
+        for (turn, &(&giver, load)) in strained.iter().enumerate() {
+            let own = targets.iter().skip(turn).step_by(strained.len());
+            let mut rooms = Vec::from_iter(own.map(|(to, its)| (*to, its.room_for(load, RELIEF_FILL))));
+            if rooms.iter().any(|(to, _)| self.weak_members(to).next().is_none()) {
+                rooms.retain(|(to, _)| self.weak_members(to).next().is_none());
+            }
             let all_room: f32 = rooms.iter().map(|it| it.1).sum();
             let wanted = load.served * (load.unmet() / (1.0 + load.unmet())).max(LEAST_RELIEF);
             let mut sources = Vec::from_iter(led.iter().filter(|(_, led)| led.leader == giver));
