@@ -42,6 +42,24 @@ Groups are coarse, and an edge's followers are few. So the driver moves database
 The simulation runs the real rule and the real balancer on flows of calls, in regions of 6 to 12 edges, for half an hour after each event. Its events include the two traps of
 CockroachDB's issues 122008 and 107704, a burst, and a region in which all are full.
 
+## Figures
+
+The case with five edges of one core each ran twice with the fix, on debug builds. Other programs took two thirds of one edge's core, and requests were counted from 50 s later on.
+
+| Run | Its databases, of 60 | Their requests that failed or took over a second | The others' |
+| --- | --- | --- | --- |
+| At 340 requests a second for each edge | 0 | 0 of 5,113 | 0 |
+| At 630 | 30 | 100 of 9,469 | 0 |
+| At 860, with no other programs | 60 | 0 of 12,931 | 0 |
+
+The benchmark with the real app has not been run, so neither the p99 after 10 s nor the cost in a calm run is known.
+
+## Wrong guesses
+
+With a third of the edges slow, about one seed in five at first went on failing calls for minutes, and some for good. We had taken a follower for safe unless it was strained, so evening out
+gave databases to the groups that slow edges followed. We had also split each edge's room among all strained edges, which could leave each too little for one database.
+Both were changed together, and then none of 900 seeds failed.
+
 ## What is left
 
 - A group's cost goes by its number of calls, so one with few but dear statements looks cheap. If it then strains its new leader, that one lends in turn.

@@ -16,5 +16,5 @@ The probe's errors count as the disk's, so `status` goes on naming a disk that f
 **Costs.** Two reads of 4 KiB a second. A disk that is slow only in some places goes unnoticed. So does one that serves over 500 reads a second within 200 ms each, since that is a queue, which would follow the groups.
 It needs cluster version 5.
 
-**Tests.** `members/promise_edge_with_a_slow_disk_goes_on_leading`, `only_a_disk_that_alone_is_slow_to_read_loses_its_groups`, `a_disk_whose_queue_explains_its_reads_keeps_its_groups`
-and `a_disk_that_keeps_failing_to_read_is_reported`.
+**Tests.** `members/promise_edge_with_a_slow_disk_goes_on_leading`, `only_a_disk_that_alone_is_slow_to_read_loses_its_groups`, `a_disk_whose_queue_explains_its_reads_keeps_its_groups`,
+`a_disk_that_keeps_failing_to_read_is_reported` and `members/promise_status_is_silent_about_a_disk_that_keeps_failing_to_read`.

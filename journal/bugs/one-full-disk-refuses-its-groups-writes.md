@@ -17,5 +17,5 @@ The driver replaces it after `edge.replace_after_seconds`, and `status` names it
 **Costs.** Meanwhile new writes are on two disks, as when a member is down, and a member that stays full for long needs a copy. A transaction larger than an eighth of the reserve, which is
 64 MiB on a disk of 4 GiB or more, can still be refused for one member's sake. A follower whose *buffer* is full still refuses writes, since the others' are about to fill too. It needs cluster version 5.
 
-**Tests.** `members/promise_one_full_disk_refuses_every_write_of_its_groups_beside_a_spare`, `a_group_takes_writes_beside_one_full_disk_whose_member_later_catches_up`,
+**Tests.** `members/promise_one_full_disk_refuses_every_write_of_its_groups_beside_a_spare`, `members/promise_status_names_a_full_disk_and_a_spare_replaces_it`, `a_group_takes_writes_beside_one_full_disk_whose_member_later_catches_up`,
 `a_full_disk_refuses_writes_again_once_its_group_needs_it`, and `a_member_whose_disk_alone_is_full_is_sent_nothing_until_it_is_needed_or_has_room`.
