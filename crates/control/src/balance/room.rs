@@ -48,7 +48,8 @@ impl<'a> Rooms<'a> {
 
     /// Those that would soon be strained by more work, even as followers.
     fn weak_members<'r>(&'r self, route: &'r GroupRoute) -> impl Iterator<Item = &'r NodeId> {
-        let is_weak = |it: &Load| it.is_strained || it.has_been_strained && it.free_cores(EVEN_FILL) <= 0.0;
+        let is_weak =
+            |it: &Load| it.is_strained || it.has_been_strained && it.free_cores(EVEN_FILL) <= 0.0;
         route.members.iter().filter(move |id| self.loads.get(id).is_some_and(is_weak))
     }
 
@@ -79,15 +80,18 @@ impl<'a> Rooms<'a> {
         // Of each edge's groups, the one with the fewest weak followers, and then the least load.
         let targets = self.loads.iter().filter_map(|(node, load)| {
             let its = led.iter().filter(|(_, led)| led.leader == *node);
-            let best = its.min_by_key(|(route, led)| (self.weak_members(route).count(), rate(led) as u64));
-            Some((best?.0, load)).filter(|_| !load.is_strained && load.free_cores(RELIEF_FILL) > 0.0)
+            let best =
+                its.min_by_key(|(route, led)| (self.weak_members(route).count(), rate(led) as u64));
+            Some((best?.0, load))
+                .filter(|_| !load.is_strained && load.free_cores(RELIEF_FILL) > 0.0)
         });
         let mut targets = Vec::from_iter(targets);
         targets.sort_by(|a, b| b.1.free_cores(RELIEF_FILL).total_cmp(&a.1.free_cores(RELIEF_FILL)));
         let mut shifts = Vec::new();
         for (turn, &(&giver, load)) in strained.iter().enumerate() {
             let own = targets.iter().skip(turn).step_by(strained.len());
-            let mut rooms = Vec::from_iter(own.map(|(to, its)| (*to, its.room_for(load, RELIEF_FILL))));
+            let mut rooms =
+                Vec::from_iter(own.map(|(to, its)| (*to, its.room_for(load, RELIEF_FILL))));
             if rooms.iter().any(|(to, _)| self.weak_members(to).next().is_none()) {
                 rooms.retain(|(to, _)| self.weak_members(to).next().is_none());
             }
