@@ -22,3 +22,15 @@
 **Cost.** One more index for each unique key that has a retyped column. Of equal values, a phone may show another spelling than the home. The phone's own writes keep their spelling until they have been synced.
 
 **Tests.** `wrong_phone_deletes_the_wrong_rows_by_an_alias_of_a_retyped_column`, `wrong_phones_distinct_keeps_two_spellings_of_a_retyped_value`, `stop_phones_upsert_on_a_retyped_key_makes_a_duplicate_and_is_rejected`, and `answers.test.js`.
+
+## What this fix broke
+
+A tester, again a model, found three faults in it.
+
+- The outer query of a `DISTINCT` or `UNION` gave every result through `coalesce`, which has no affinity or collation, so a `DELETE` took the wrong rows. A result that has only one form is now a bare column.
+- A term of `ORDER BY` was moved among the results, where it could not see aliases. They are now spelled out. That is refused inside a subquery or beside a table function, where a name could mean something else.
+- A recursive `UNION` converted its results, and gave 7 for `'007'`. It now keeps them if every arm also gives the row's primary key, since equal rows then have one spelling. Otherwise, or if the recursion sorts by the column, the converted value may be compared, but showing it is refused.
+
+We dropped the idea of removing duplicates after the recursion, as one that only an outer `LIMIT` ends would never finish.
+
+The tests are `loss_phones_distinct_or_union_beside_a_retyped_column_strips_other_columns_types`, `stop_phones_distinct_cannot_sort_by_an_expression_of_an_alias`, `wrong_phones_recursive_union_changes_a_retyped_columns_values`, and two more in `answers.test.js`.

@@ -17,6 +17,8 @@ export interface Result extends Field {
 export interface Writer {
   outline: Outline;
   write(span: Span): string;
+  /** A term of `ORDER BY`, as it can stand among its query's results. */
+  writeAsResult(term: Span): string;
   resultsOf(query: number): Result[];
 }
 
@@ -40,7 +42,7 @@ export function merged(writer: Writer, compound: Compound): string {
     const place = placeOf(outline, value, results);
     if (place >= 0) return column("key", place) + rest;
     if (arms.length > 1) throw unconvertible("this ORDER BY", "give the number of a result");
-    return column("term", carried.push(writer.write(value)) - 1) + rest;
+    return column("term", carried.push(writer.writeAsResult(value)) - 1) + rest;
   });
   const parts = arms.map(({ span: [query, last] }, n) => {
     const { value, alias = value[1] } = outline.results(query).pop()!;
@@ -55,7 +57,11 @@ export function merged(writer: Writer, compound: Compound): string {
     ...carried.map((_, n) => column("term", n)),
     "_tidewater_arm",
   ];
-  const shown = results[0].map((it, n) => `coalesce(${written[n]}, ${keys[n]}) AS ${it.label}`);
+  const shown = results[0].map(({ label }, n) => {
+    // Only a bare column keeps its type and its collation for a query that reads this one.
+    const isWritten = results.some((arm) => arm[n]?.written);
+    return `${isWritten ? `coalesce(${written[n]}, ${keys[n]})` : keys[n]} AS ${label}`;
+  });
   return [
     `SELECT ${shown.join(", ")} FROM (WITH _tidewater_arms(${names.join(", ")})`,
     `AS (${parts.join(" UNION ALL ")}) SELECT * FROM _tidewater_arms)`,

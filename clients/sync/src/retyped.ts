@@ -46,6 +46,14 @@ export function convertRetyped(schema: Schema, sql: string): Converted {
   };
 }
 
+function checkIsAsWritten({ retyped }: Field): void {
+  if (!retyped?.isRespelled) return;
+  throw unconvertible(
+    "this recursive query and also give as it was written",
+    "join the query's rows to the column's table, and read it there",
+  );
+}
+
 /** The text that takes the place of some tokens, and the last of those. */
 type Edit = [text: string, last: number];
 
@@ -58,6 +66,8 @@ class Rewriter {
   private readonly uses: Uses;
   /** The number of each `?`, by its place. */
   private readonly parameters = new Map<number, number>();
+  /** The query whose `ORDER BY` term is being moved among its results, where no alias is visible. */
+  private sorted?: number;
 
   constructor(schema: Schema, outline: Outline) {
     this.schema = schema;
@@ -75,11 +85,20 @@ class Rewriter {
     for (let at = first; at <= last; at++) {
       const edit = this.editAt(at);
       if (!edit) continue;
-      if (!this.parameters.has(at)) this.edits.set(edit[0], this.outline.text([at, edit[1]]));
+      const mayBeInName = !this.parameters.has(at) && this.sorted === undefined;
+      if (mayBeInName) this.edits.set(edit[0], this.outline.text([at, edit[1]]));
       text += sql.slice(done, tokens[at].start) + edit[0];
       [at, done] = [edit[1], tokens[edit[1]].end];
     }
     return text + sql.slice(done, tokens[last].end);
+  }
+
+  writeAsResult(term: Span): string {
+    const before = this.sorted;
+    this.sorted = this.outline.queries[term[0]];
+    const text = this.write(term);
+    this.sorted = before;
+    return text;
   }
 
   /** Each with both of its forms, and with stars spelled out. */
@@ -89,6 +108,7 @@ class Rewriter {
     return scopes.resultsOf(query).map((it, place) => {
       const isStarred = outline.word(it.value![1]) === "*";
       const isKept = it.retyped && !uses.convertsResult(query, place);
+      if (isKept) checkIsAsWritten(it);
       const written = () => it.sql ?? this.write(it.value!);
       const converted = it.retyped && it.sql ? conversion(it.retyped, it.sql) : undefined;
       return {
@@ -110,8 +130,29 @@ class Rewriter {
     while (outline.word(last + 1) === ".") last += 2;
     if (outline.word(last) === "*") return this.ofStar([at, last]);
     const isValue = outline.columnAt(last) || (at === last && /^\d+$/.test(word));
-    const text = isValue && this.ofValue([at, last]);
+    if (!isValue) return undefined;
+    const spelled = this.ofHiddenAlias([at, last]);
+    const text = this.ofValue([at, last]) ?? spelled;
     return text ? [text, last] : undefined;
+  }
+
+  /** What an alias stands for, if it is being moved to where aliases are not visible. */
+  private ofHiddenAlias(name: Span): string | undefined {
+    const { outline, scopes, sorted, uses } = this;
+    if (sorted === undefined) return undefined;
+    const { value, isNamed } = scopes.find(name) ?? {};
+    if (!value || !isNamed || outline.queries[value[0]] !== sorted) return undefined;
+    // A subquery's tables, or a function's unknown columns, could give a name another meaning.
+    let isSure = scopes.starred([sorted, sorted]).every((it) => it.fields.length);
+    for (let at = name[0]; at > sorted; at = outline.tokens[at].within) {
+      isSure &&= !outline.holdsQuery(at);
+    }
+    if (isSure && uses.isConverted(...name)) return `(${this.compared(value)})`;
+    if (isSure) return `(${uses.notComparing(sorted, () => this.write(value))})`;
+    throw unconvertible(
+      "this ORDER BY",
+      "put the SELECT DISTINCT in a subquery, and sort outside it",
+    );
   }
 
   private ofValue(span: Span): string | undefined {
@@ -119,6 +160,7 @@ class Rewriter {
     const [first, last] = span;
     const field = uses.meaningOf(span);
     if (!field) return undefined;
+    if (field.retyped?.isRespelled && !uses.isConverted(first, last)) checkIsAsWritten(field);
     const { retyped, sql, value } = field;
     if (!sql) {
       // It is the alias or the number of a result, which may pass a retyped column's values on.
@@ -169,6 +211,8 @@ class Rewriter {
     );
     const converts = ([place, it]: [number, Field]) =>
       it.retyped && uses.convertsResult(query, place);
+    const isShown = outline.word(outline.tokens[first].within - 1) !== "EXISTS";
+    for (const it of own) if (isShown && !converts(it)) checkIsAsWritten(it[1]);
     if (!own.some((it) => converts(it) || (it[1].needsTable && first === star[1])))
       return undefined;
     this.checkIsKnown(star);
@@ -205,7 +249,14 @@ class Rewriter {
       arms.some(({ span: [query] }) =>
         scopes.resultsOf(query).some((it, n) => it.retyped && !uses.convertsResult(query, n)),
       );
-    const isWhole = whole.arms.length > 1 && (removesDuplicates(whole) || whole.order.length > 0);
+    const isRecursive = whole.arms.length > 1 && scopes.isRecursive(whole);
+    if (isRecursive) {
+      // Its columns are settled before any of its steps is read. Its arms then convert what it compares.
+      scopes.columnsOf(whole);
+      if (removesDuplicates(whole)) return undefined;
+    }
+    const isWhole =
+      !isRecursive && whole.arms.length > 1 && (removesDuplicates(whole) || whole.order.length > 0);
     if (isWhole ? whole.arms[0].span[0] !== at : outline.word(at + 1) !== "DISTINCT")
       return undefined;
     const { span } = whole.arms.find((it) => it.span[0] === at) ?? whole.arms[0];

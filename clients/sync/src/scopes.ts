@@ -1,8 +1,9 @@
 // Finds the retyped column, if any, that a name in a statement means.
 
 import { unconvertible } from "./conversions.js";
-import { type Compound, type Outline, type Span, removesDuplicates } from "./outline.js";
-import type { Retyped, Schema } from "./protocol.js";
+import { type Compound, type Outline, type Span } from "./outline.js";
+import type { Retyped, Schema, Table } from "./protocol.js";
+import { mayKeepWritten } from "./recursion.js";
 import { quote } from "./sql.js";
 import { nameIn } from "./tokens.js";
 
@@ -12,8 +13,10 @@ export interface Field {
   name?: string;
   /** Its name in SQL, spelled as a result would have it. */
   label: string;
-  /** Set if it has a retyped column's values, as they were written. */
-  retyped?: Retyped;
+  /** Set if it has a retyped column's values. They are as written, unless a recursion had to convert them. */
+  retyped?: Retyped & { isRespelled?: boolean };
+  /** Set if it is read straight from a table, which the token `at` names. */
+  origin?: { at: number; table: Table; column?: number };
   /** A type that would change none of its values. */
   type?: Retyped["type"] | "NULL";
   /** How a query that has it among its results can spell it, if it is just a column. */
@@ -109,30 +112,35 @@ export class Scopes {
     this.columns.set(compound, found);
     const [first, ...others] = compound.arms.map((it) => it.span[0]);
     if (first === undefined) return found;
-    const isRecursive = this.isRecursive(compound);
-    // Nothing can be put between the steps of a recursion, so there the arms convert what it compares.
-    const mayKeep = !isRecursive || !(removesDuplicates(compound) || compound.order.length);
     for (const { name, label, retyped, type } of this.resultsOf(first)) {
-      found.push({ name, label, type, retyped: mayKeep ? retyped : undefined });
+      found.push({ name, label, type, retyped });
     }
-    const arms = others.map((it) => this.resultsOf(it));
-    for (const [place, column] of others.length ? found.entries() : []) {
-      const all = [column, ...arms.map((it) => it[place])];
-      const retyped = isRecursive ? column.retyped : all.find((it) => it?.retyped)?.retyped;
+    if (!others.length) return found;
+    const arms = [first, ...others].map((it) => this.resultsOf(it));
+    const isRecursive = this.isRecursive(compound);
+    for (const [place, column] of found.entries()) {
+      const all = arms.map((it) => it[place]);
+      const retyped = all.find((it) => it?.retyped)?.retyped;
       const suits = (it?: Field) => it?.type === retyped?.type || it?.type === "NULL";
-      column.retyped = all.every(suits) ? retyped : undefined;
+      const isRespelled =
+        all.some((it) => it?.retyped?.isRespelled) ||
+        (isRecursive && !mayKeepWritten(this.outline, compound, arms, place));
+      column.retyped = retyped && all.every(suits) ? { ...retyped, isRespelled } : undefined;
       column.type = column.retyped?.type;
     }
+    // From now on, its steps see the columns as they have turned out.
+    if (isRecursive) for (const it of others) this.sources.delete(it);
     return found;
   }
 
-  private isRecursive({ within, last }: Compound): boolean {
+  isRecursive({ within, last }: Compound): boolean {
     const { outline } = this;
     if (within < 0 || outline.clause(within) !== "WITH") return false;
     const isName = (at: number) => /^(WITH|RECURSIVE|,)$/.test(outline.word(at - 1));
     let at = within;
     while (!isName(at) || outline.tokens[at].within !== outline.tokens[within].within) at--;
-    return outline.tokens.slice(within, last + 1).some((it) => nameIn(it) === outline.name(at));
+    const isRead = (n: number) => outline.name(n) === outline.name(at) && outline.isAmongTables(n);
+    return outline.tokens.some((_, n) => n > within && n <= last && isRead(n));
   }
 
   /** A result repeats a column if it is one, even in parentheses, with a collation or from a subquery. */
@@ -213,7 +221,7 @@ export class Scopes {
       const table = own === undefined ? "" : `${outline.text([own, own])}.`;
       return [{ at: own, fields: fields.map((it) => ({ ...it, sql: table + it.label })) }];
     };
-    if (name !== undefined) return source(this.ofName(name));
+    if (name !== undefined) return source(this.ofName(name, at));
     if (outline.holdsQuery(at)) return source(this.columnsOf(outline.compoundIn(at)));
     const inner = this.sourcesOf(at + 1);
     return hasAlias ? source(inner.flatMap((it) => it.fields)) : inner;
@@ -245,7 +253,7 @@ export class Scopes {
     this.joins.set(using, pairs as [Field, Field][]);
   }
 
-  private ofName(name: string): Field[] {
+  private ofName(name: string, at: number): Field[] {
     const { outline, schema } = this;
     const isDefined = (_: unknown, at: number) =>
       outline.clause(at) === "WITH" &&
@@ -256,10 +264,13 @@ export class Scopes {
     const isIts = (it: string) => it.toUpperCase() === name;
     const all = schema.retyped!.filter((it) => isIts(it.source));
     const columns = schema.fields?.[Object.keys(schema.fields).find(isIts) ?? ""] ?? [];
+    const table = schema.tables.find((it) => isIts(it.name));
     return columns.map((it) => {
+      const id = table?.columns.find((column) => column.name === it.name)?.id;
+      const origin = table && { at, table, column: id };
       const retyped = all.find(({ column }) => column === it.name);
       const type = retyped?.type ?? affinityOf(it.type);
-      return { name: it.name.toUpperCase(), label: quote(it.name), retyped, type };
+      return { name: it.name.toUpperCase(), label: quote(it.name), retyped, type, origin };
     });
   }
 

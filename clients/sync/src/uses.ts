@@ -27,6 +27,7 @@ export class Uses {
   private readonly outline: Outline;
   private readonly scopes: Scopes;
   private compared = new Set<number>();
+  private uncompared?: number;
 
   constructor(outline: Outline, scopes: Scopes) {
     this.outline = outline;
@@ -151,10 +152,13 @@ export class Uses {
     const { outline, scopes } = this;
     const compound = outline.compoundAt(query);
     const { within, arms, order } = compound;
+    if (query === this.uncompared) return false;
     if (this.compared.has(query) || this.isOperand(within)) return true;
     // The home sorts a compound as a table.
-    if ((within >= 0 && outline.isAmongTables(within)) || (arms.length > 1 && order.length)) {
-      return !scopes.columnsOf(compound)[place]?.retyped;
+    const isTable = within >= 0 && outline.isAmongTables(within);
+    if (isTable || (arms.length > 1 && order.length)) {
+      const retyped = scopes.columnsOf(compound)[place]?.retyped;
+      return !retyped || (isTable && !!retyped.isRespelled);
     }
     const isDistinct = outline.word(query + 1) === "DISTINCT" || removesDuplicates(compound);
     return isDistinct && !scopes.resultsOf(query)[place]?.retyped;
@@ -166,6 +170,15 @@ export class Uses {
     this.compared = new Set([...before, query]);
     const result = work();
     this.compared = before;
+    return result;
+  }
+
+  /** Takes a query's results as they were written, while `work` runs. */
+  notComparing<T>(query: number, work: () => T): T {
+    const before = this.uncompared;
+    this.uncompared = query;
+    const result = work();
+    this.uncompared = before;
     return result;
   }
 

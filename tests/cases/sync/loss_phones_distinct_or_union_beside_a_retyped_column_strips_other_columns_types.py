@@ -1,8 +1,8 @@
 """On a phone, a DISTINCT or UNION subquery that has a retyped column strips the type and collation from its other columns, so a DELETE takes the wrong rows.
 
 Promise: a phone's statements compare and sort as the server does (docs/sync.md, Updating the app).
-Cause: merged() in clients/sync/src/merging.ts gives every result as coalesce(written, key), also those that were
-never retyped. That has no affinity and no collation.
+Cause: merged() in clients/sync/src/merging.ts gave every result as coalesce(written, key), which has no affinity
+and no collation. A result that was never retyped is now a bare column.
 
 `--control` declares the column with its new type from the first version on, so that nothing is retyped.
 The phone runs the package in clients/sync on SQLite's WebAssembly build.

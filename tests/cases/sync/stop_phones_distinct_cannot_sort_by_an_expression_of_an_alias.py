@@ -2,7 +2,7 @@
 
 Promise: statements compare and sort as the server does, and the few refused forms throw NOT_SYNCABLE (docs/sync.md).
 Cause: merged() in clients/sync/src/merging.ts moves the term into the list of results, where aliases are not
-visible.
+visible. They were left in the term, and are now spelled out.
 
 `--control` declares the column with its new type from the first version on, so that nothing is retyped.
 The phone runs the package in clients/sync on SQLite's WebAssembly build.

@@ -1,8 +1,8 @@
 """On a phone, a recursive query with UNION gives a retyped column's '007' as 7.
 
 Promise: results have the values as they were written, as at the server (V6, docs/sync.md).
-Cause: columnsOf() in clients/sync/src/scopes.ts has the arms of such a recursion convert their results.
-
+Cause: the arms of such a recursion always converted their results. They now keep them as written if they also
+give the row's key (clients/sync/src/recursion.ts).
 
 `--control` declares the column with its new type from the first version on, so that nothing is retyped.
 The phone runs the package in clients/sync on SQLite's WebAssembly build.

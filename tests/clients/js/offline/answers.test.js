@@ -221,6 +221,73 @@ test("DISTINCT, UNION and USING take two spellings for one value, or are refused
   }
 });
 
+/** A tree of jobs with a cycle, whose `cost` has been text. */
+async function tree() {
+  const home = await withTick(`CREATE TABLE jobs(id TEXT PRIMARY KEY, parent TEXT,
+    tag TEXT COLLATE NOCASE, site INT, cost TEXT)`);
+  await home.office(`INSERT INTO jobs VALUES ('a', 'd', 'Keep', 7, '007'), ('b', 'a', 'old', 8, '100'),
+    ('c', 'a', 'Pale', 10, '020'), ('d', 'c', 'new', 9, '7')`);
+  await home.publish("ALTER TABLE jobs ALTER COLUMN cost TO cost INT");
+  return home;
+}
+
+test("DISTINCT and UNION beside a retyped column leave other columns and aliases alone", async () => {
+  const sources = `SELECT DISTINCT * FROM jobs | SELECT * FROM jobs UNION SELECT * FROM jobs
+    | SELECT * FROM jobs EXCEPT SELECT * FROM jobs WHERE id = 'b'
+    | SELECT * FROM jobs UNION ALL SELECT * FROM jobs ORDER BY cost LIMIT 6`.split("|");
+  const filters = ["site = '7'", "tag <> 'keep'", "site < '9' AND cost < 50", "1"];
+  const terms = `lower(t) | t IS NULL, t | length(c), t | -c, t | c || '' | -n | n % 2, +t
+    | ifnull(z, 0) + 0, t | length(z), t | (SELECT count(*) FROM jobs j WHERE j.site > 8), t`;
+  const distinct = `SELECT DISTINCT cost c, tag AS t, site + 1 n, ifnull(cost, 0) z, lower(tag)
+    FROM jobs ORDER BY`;
+  const home = await tree();
+  await compare(home, 2, [
+    ...sources.flatMap((from) =>
+      filters.map((it) => `SELECT * FROM (${from}) WHERE ${it} ORDER BY tag`),
+    ),
+    ...terms.split(/\s\| /).map((it) => `${distinct} ${it}`),
+    "SELECT DISTINCT cost, count(*) n FROM jobs WHERE id > 'a' GROUP BY id ORDER BY -n, 1",
+  ]);
+  const phone = await home.syncedPhone({ version: 2 });
+  const sql =
+    "SELECT DISTINCT cost, tag t, lower(tag), site * ? n FROM jobs ORDER BY -n, +t LIMIT ?";
+  assert.deepEqual(await phone.execute(sql, [2, 1]), [
+    { cost: "020", t: "Pale", "lower(tag)": "pale", n: 20 },
+  ]);
+  await failsWith(phone.execute(`${distinct} (SELECT t FROM jobs)`), "NOT_SYNCABLE");
+});
+
+test("a recursive query gives a retyped column as it was written, or is refused", async () => {
+  const walk = (
+    /** @type {string} */ end,
+  ) => `WITH RECURSIVE w AS (SELECT * FROM jobs WHERE id = 'a'
+    UNION SELECT j.* FROM jobs j JOIN w ON j.parent = w.id ${end})`;
+  const costs = `WITH RECURSIVE w(n) AS (SELECT 0 UNION SELECT cost FROM jobs, w WHERE cost > n)`;
+  const home = await tree();
+  await compare(home, 2, [
+    `${walk("")} SELECT * FROM w`,
+    `${walk("AND j.cost >= w.cost")} SELECT id, cost || '' FROM w WHERE cost < 50 ORDER BY cost`,
+    `${walk("ORDER BY site DESC")} SELECT * FROM w`,
+    `${walk("ORDER BY cost")} SELECT id FROM w`,
+    `${walk("ORDER BY 5 DESC")} SELECT j.cost FROM (SELECT * FROM w) x JOIN jobs j USING (id) ORDER BY id`,
+    `${costs} SELECT count(*), sum(n) FROM w`,
+    `${costs} SELECT cost FROM jobs WHERE cost IN (SELECT n FROM w) AND EXISTS (SELECT * FROM w)`,
+    `${costs} SELECT cost FROM jobs WHERE cost IN w`,
+    `WITH RECURSIVE w(n, d) AS (SELECT 0, 0 UNION ALL SELECT cost, d + 1 FROM jobs, w WHERE cost > n
+     ORDER BY 2 DESC) SELECT * FROM w`,
+    "WITH cost AS (SELECT cost FROM jobs WHERE id < 'd' UNION SELECT 1) SELECT * FROM cost ORDER BY 1",
+  ]);
+  const phone = await home.syncedPhone({ version: 2 });
+  for (const sql of [
+    `${walk("ORDER BY cost")} SELECT * FROM w`,
+    `${costs} SELECT n FROM w`,
+    `${costs} SELECT DISTINCT n FROM (SELECT * FROM w)`,
+    `${costs} SELECT length(n) FROM w`,
+  ]) {
+    await failsWith(phone.execute(sql), "NOT_SYNCABLE");
+  }
+});
+
 test("a retyped column's collation counts only where a column's does", async () => {
   const home = await withTick(
     "CREATE TABLE t(id TEXT PRIMARY KEY, window INT COLLATE NOCASE, plain)",

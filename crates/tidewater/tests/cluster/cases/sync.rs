@@ -1,8 +1,8 @@
 //! The cases in `tests/cases/sync`.
 
 cases! {
-    loss_phones_distinct_or_union_beside_a_retyped_column_strips_other_columns_types fails with "and [] on the phone",
-    stop_phones_distinct_cannot_sort_by_an_expression_of_an_alias fails with "no such column",
+    loss_phones_distinct_or_union_beside_a_retyped_column_strips_other_columns_types,
+    stop_phones_distinct_cannot_sort_by_an_expression_of_an_alias,
     stop_remade_parent_with_a_new_rule_stops_all_sync_of_older_phones,
     leak_rule_of_a_new_table_opens_the_dropped_private_table_of_its_name,
     leak_dropped_table_is_still_synced_to_a_user_who_names_the_older_version,
@@ -59,7 +59,7 @@ cases! {
     wrong_phone_misreads_a_retyped_column_and_deletes_the_wrong_rows,
     wrong_phones_changes_function_counts_the_packages_own_write,
     wrong_phones_distinct_keeps_two_spellings_of_a_retyped_value,
-    wrong_phones_recursive_union_changes_a_retyped_columns_values fails with "the phone [['a', 7]",
+    wrong_phones_recursive_union_changes_a_retyped_columns_values,
     wrong_pulled_file_gives_out_a_used_autoincrement_key,
     wrong_replicas_write_commits_and_gets_a_code_that_means_not_applied,
     wrong_retried_transaction_is_applied_twice_after_a_backup_is_put_back,
