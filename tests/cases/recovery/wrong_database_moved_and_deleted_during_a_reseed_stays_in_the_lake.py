@@ -34,7 +34,17 @@ with site({"us-east": 3, "eu-west": 3, "ap-south": 3}) as s:
             return False
 
     reseed = s.launch("lake", "reseed", "--yes")
-    assert until(lambda: any("group 8 has stopped" in s.log(n) for n in s.named("edge")), 60)
+
+    def is_half_done() -> bool:
+        """A reseed that meets a change of leader is refused, and says to try again."""
+        global reseed
+        if reseed.poll():
+            said = reseed.communicate()[0]
+            assert "try again" in said, said
+            reseed = s.launch("lake", "reseed", "--yes")
+        return any("group 8 has stopped" in s.log(n) for n in s.named("edge"))
+
+    assert until(is_half_done, 60)
     if CONTROL:
         reseed.wait(120)
     assert until(has_moved, 60)
