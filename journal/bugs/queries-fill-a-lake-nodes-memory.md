@@ -31,3 +31,6 @@ each time, unless they fit in 64 MiB. A function that makes over 1 GiB for one b
 
 **Tests.** The cases in `tests/cases/lake` that end in `lake_memory`, and `stop_bulk_load_of_small_rows`, which are all slow cases.
 CI has the tests of `runs/guard.rs`, `tables/widths.rs` and `repeatable/groups.rs`, and `tests/sql/memory.rs`.
+
+**A changed test.** `text_that_an_analysts_function_makes_counts_against_the_budget` demanded `TOO_LARGE` for 999 texts of 200 KB under a budget of 64 MiB. Smaller batches now answer that, so the test
+demands the answer, and demands the refusal, with its cause, for one value that outgrows the budget.

@@ -8,3 +8,5 @@
 **Cause.** Not known, since neither case showed what its command had printed. Each gave it one try, at a moment when leaders were changing, so a passing refusal is the likeliest.
 
 **Change.** Each repeats its command only if that says to try again, and otherwise fails with its output. Their verdicts are unchanged.
+An independent reader, a model, found both too wide at first. So a reseed that had begun is not repeated, nor is a write-off that says that the lake has lost a database. It would
+still rather have the first case wait for the catalog and try once.

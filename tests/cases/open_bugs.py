@@ -11,6 +11,7 @@ OPEN_BUGS = {
     "recovery/stop_update_on_an_old_store_does_not_resume_with_the_newest": "is ahead of it",
     "recovery/stop_wrong_clock_of_the_embedded_store_stops_the_lake": "the lake answers",
     "replicas/promise_leader_that_returns_after_being_declared_dead_fills_parted": "parted/ has",
+    "rollouts/promise_withdrawal_is_refused_for_a_default_or_backfill_that_no_client_wrote": "jobs.made",
     "store/stop_shorter_retention_cannot_free_a_store_that_takes_no_put": "the bucket still has",
     "streams/stop_balancer_takes_half_as_many_listeners": "of 2100 listeners were served",
     "sync/slow_third_replica_downloads_everything_beside_two_on_slow_links": "where a slow one took",

@@ -11,7 +11,7 @@ PROGRAM = """
 import sys, libsql
 url, token, way = sys.argv[1:]
 make, fill = "CREATE TABLE jobs (id);", lambda size: "INSERT INTO jobs VALUES ('" + "x" * size + "');"
-lone = [[begin + make + fill(size)] for begin in ("", "BEGIN;") for size in (1, 300_000)]
+lone = [[make]] + [[begin + make + fill(size)] for begin in ("", "BEGIN;") for size in (1, 300_000)]
 for scripts in lone if way == "lone" else [[fill(40_000_000), f"BEGIN; {make} COMMIT;"]]:
     db = libsql.connect(url, auth_token=token)
     try:
@@ -28,4 +28,4 @@ with cluster("--lakes", 1, "--auth") as c:
     token = str(c.token)
     ways = ("acme", "wrong", "lone"), ("absent", token, "lone"), ("acme", token, "followed")
     said = [with_pythons_libsql(PROGRAM, f"{c.url}/db/{db}/", *it).split() for db, *it in ways]
-    finish(said == [["raised"] * 4, ["raised"] * 4, ["raised"]], f"the program was told {said}")
+    finish(said == [["raised"] * 5, ["raised"] * 5, ["raised"]], f"the program was told {said}")

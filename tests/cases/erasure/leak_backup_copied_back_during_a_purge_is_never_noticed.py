@@ -24,7 +24,7 @@ with cluster(*store.flags(), *quickly(), "--lakes", 1) as c:
     c.publish("field", 1, JOBS)
     c.create("acme", "field")
     c.rows("acme", f"INSERT INTO jobs VALUES (1, '{SECRET}')")
-    assert until(holders, 60)
+    assert until(lambda: any(not it.startswith("spares/") for it in holders()), 60)
     backup, copied = objects(), threading.Event()
 
     def copy_once_they_are_gone(_: Request) -> bool:

@@ -33,9 +33,10 @@ with regions(1, *store.flags(), "--lakes", 2) as c:
     store.meddle = hang_and_refuse
     start(c, find(c, "lake-2"))
     assert until(lambda: newest(c, "lake-2"), 60)
-    assert until(lambda: newest(c, "lake-1"), 60)
-    before = newest(c, "lake-1")
-    assert before and until(lambda: newest(c, "lake-2") >= before, 60)
+    told: list[int] = []
+    assert until(lambda: told.append(newest(c, "lake-1")) or told[-1], 60)
+    before = told[-1]
+    assert until(lambda: newest(c, "lake-2") >= before, 60)
     kill(find(c, "lake-1"))
     committer_is_dead.set()
     reads = until(lambda: newest(c, "lake-2") >= before, 60)

@@ -40,7 +40,7 @@ with site({"us-east": 3, "eu-west": 3, "ap-south": 3}) as s:
         global reseed
         if reseed.poll():
             said = reseed.communicate()[0]
-            assert "try again" in said, said
+            assert "try again" in said and "has begun" not in said, said
             reseed = s.launch("lake", "reseed", "--yes")
         return any("group 8 has stopped" in s.log(n) for n in s.named("edge"))
 

@@ -321,6 +321,11 @@ fn text_that_an_analysts_function_makes_counts_against_the_budget() {
         cluster.start_node(node).unwrap();
     }
     assert_eq!(query_now(&client, "field", &sql(10_000)), json!([[10_000]]));
-    let refusal = client.patiently(|it| it.query("field", &sql(200_000), json!(now())));
-    assert_eq!(refusal.unwrap_err().code, "TOO_LARGE");
+    // Smaller batches make room for this, but not for a single value that outgrows the budget.
+    assert_eq!(query_now(&client, "field", &sql(200_000)), json!([[200_000]]));
+    let split =
+        "SELECT max(cardinality(string_to_array(rpad(title, 8000000, '.'), '.'))) FROM jobs";
+    let refusal = client.patiently(|it| it.query("field", split, json!(now()))).unwrap_err();
+    assert_eq!(refusal.code, "TOO_LARGE");
+    assert!(refusal.message.contains("the text that a function makes"), "{}", refusal.message);
 }

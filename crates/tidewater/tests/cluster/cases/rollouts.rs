@@ -76,7 +76,6 @@ cases! {
     wrong_withdrawal_restarts_an_autoincrement_counter,
     wrong_withdrawn_integer_key_splits_home_and_lake,
     wrong_withdrawn_retype_leaves_orphans,
-    promise_withdrawal_is_refused_for_a_default_or_backfill_that_no_client_wrote fails with "jobs.made",
     promise_withdrawal_is_refused_for_a_backfill_beside_a_search_index,
     loss_withdrawal_drops_clients_rows_in_a_virtual_table_that_a_trigger_names,
     loss_withdrawal_drops_what_clients_wrote_through_a_trigger,
